@@ -3,7 +3,7 @@
 ## The problem
 
 Capacity was a `double` in streams, and memory and flash were `Seconds`. A `1` could mean a viewer, a stream or a second, and the
-compiler could not say which places took every title to have one rate.
+compiler could not say which places took every title to have one rate. Likewise every stream and session had its own copy of a title's length.
 
 ## What we chose
 
@@ -11,12 +11,14 @@ compiler could not say which places took every title to have one rate.
 |---|---|---|
 | The unit inside `Rate` and `ByteCount` | Bytes; streams and seconds of one stream | Streams. Files and messages keep those units, policy need not know the bit rate, and multiplying by 1.0 is exact, so the change can be checked byte for byte |
 | `Rate * Seconds` | An operator; `bytes_in` | The function. `Seconds` is a plain number, so the operator already means scaling |
+| Where a length is kept | Only in the directory; once in each owner | Once in each policy, sender and box. Streams outlast a purged title's entry, and owners may come to run on different threads |
+| `Timeline` | Delete it; keep it as a `Cadence` with an `Extent` | Keep it. `blocks`, `length` and `block_from` need both, and firmware calls them |
 
 ## The check
 
 19 scenarios of `simulate` and 8 of `plan`, with failed nodes and drives, narrow links, loss and full buffers, ran before and after.
-Every history and report is identical, but for `plan`'s two `*_bookkeeping_bytes_max`. Those add up the sizes of records, and a title,
-a viewer and a stream each gained 8 bytes for a rate: 0.4 to 1.8% more. No title has had another rate yet, so that arithmetic is untried.
+Every history and report is identical, but for `plan`'s two `*_bookkeeping_bytes_max`. Those add up the sizes of records, which gained a rate
+or lost a length: up to 1.3% more at an access node, and up to 1.5% less at a server. No title has had another rate yet, so that arithmetic is untried.
 
 ## Left for a rate per title
 
@@ -29,3 +31,13 @@ a viewer and a stream each gained 8 bytes for a rate: 0.4 to 1.8% more. No title
   a box's allowances in `Requests` and `Session::misses`, its memory in `to_command` and `ClientBuffer`, `plan`'s `Meter`, the baselines and the checker.
 - `Admission::take_census` adds rates in a hash map's order. That is exact for whole streams, and will not replay with fractions.
 - The request queue lets a small title pass a large one that waits for a server.
+
+## Left for growing titles
+
+- `Extent::end` is a frame. It must become a frame or a `Phase`, and `last`, `clamp`, `length`, `blocks` and `block_from` must then take the time.
+- `Extent::first` is always 0. Ranges of blocks, the wire and the stored formats assume so.
+- Nothing refreshes an owner's extent when a recording is extended or stopped. The owners are `sharing::Film`, a server's `Schedule`, the `Sender`,
+  the gateway's `PlayerSession`, and whatever copies a whole `Title`: the box's `Playback`, the HLS and RTSP sessions, `watch` and a fill of flash.
+- Three sizes are worked out once from the length: `Steering::received_`, `ClientBuffer::lead_`, and the keeper's sums of whole and retained titles.
+- `block_from` also turns durations into blocks, and caps them at the title's length. For a young recording that cap is too low.
+- Reaching the last block means both that a stream lasts and that a film is over (`Film::reaches_end`, `Stream::advance`, the box's `Playout`).

@@ -18,7 +18,7 @@ constexpr int kFilms = 30;
 constexpr int kStreams = 750;
 constexpr int kBlocksPerStream = 20;  // no block is read twice
 constexpr int kBlocksPerFilm = kStreams / kFilms * kBlocksPerStream;
-constexpr Timeline kTimeline{.frames = kBlocksPerFilm * 12};
+constexpr Timeline kTimeline{.extent = {.end = kBlocksPerFilm * 12}};
 
 TitleId film(int number) { return TitleId{number + 1U}; }
 

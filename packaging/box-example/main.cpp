@@ -116,7 +116,7 @@ class Line final : public wire::Network {
 struct Television final : box::Observer {
   void admitted(Time /*now*/, const Title& title, FrameIndex /*frame*/,
                 std::span<const FrameIndex> /*bookmarks*/, AccessId /*node*/) override {
-    timeline = title.timeline;
+    cadence = title.timeline.cadence();
   }
   void refused(Time /*now*/, std::string_view reason) override { refusal = reason; }
   void closed(Time /*now*/, box::CloseReason reason) override {
@@ -131,7 +131,7 @@ struct Television final : box::Observer {
   // A decoder needs a block from its key frame on, even if play begins in the middle.
   void presented(const box::FrameRun& run) override {
     const media::Frames frames = media::Frames::parse(*run.block).value();
-    const FrameIndex key_frame = timeline.first_frame(timeline.block_of(run.first));
+    const FrameIndex key_frame = cadence.first_frame(cadence.block_of(run.first));
     for (FrameIndex frame = run.first == next ? next : key_frame; frame <= run.last; ++frame) {
       const ByteView bytes = frames[frame - key_frame];
       std::fwrite(bytes.data(), 1, bytes.size(), stdout);
@@ -139,7 +139,7 @@ struct Television final : box::Observer {
     next = run.last + 1;
   }
 
-  Timeline timeline;
+  Cadence cadence;
   FrameIndex next = 0;
   std::string refusal;
 };

@@ -30,8 +30,10 @@ using media::testing::contents_of;
 using media::testing::TemporaryFolder;
 
 const std::filesystem::path kSamples = KVOD_SAMPLES;
-const Title kTitle{
-    .id = TitleId{7}, .name = "film", .timeline = {.frames = 1000}, .audio_tracks = {"eng"}};
+const Title kTitle{.id = TitleId{7},
+                   .name = "film",
+                   .timeline = {.extent = {.end = 1000}},
+                   .audio_tracks = {"eng"}};
 
 // An Error is how bad input is refused. Any other exception is a fault.
 template <typename Read>
@@ -52,7 +54,7 @@ void write_file(const std::filesystem::path& path, const Bytes& bytes) {
 void check(const Timeline& timeline) {
   ensure(timeline.blocks() > 0 && timeline.block_length() > 0, "a film has blocks");
   const FrameIndex last = timeline.first_frame(timeline.blocks() - 1);
-  ensure(last < timeline.frames && timeline.frames - last <= timeline.frames_per_block,
+  ensure(last < timeline.extent.end && timeline.extent.end - last <= timeline.frames_per_block,
          "a film's last block holds its last frame");
 }
 

@@ -67,7 +67,8 @@ SmallCluster::Viewer& SmallCluster::add_viewer() {
 void SmallCluster::press(Dice& dice, Viewer& viewer) {
   const Time now = wires.now();
   box::Box& box = viewer.box;
-  const FrameIndex frame = dice.below(dice.one_in(2) ? 500 : catalog_.titles()[0].timeline.frames);
+  const FrameIndex frame =
+      dice.below(dice.one_in(2) ? 500 : catalog_.titles()[0].timeline.extent.end);
   if (box.state() == box::State::kIdle || dice.one_in(8)) {
     return box.open(now, catalog_.titles()[dice.below(2)].name,
                     dice.one_in(3) ? std::nullopt : std::optional(frame));

@@ -131,12 +131,13 @@ void run_until(io::Loop& loop, const std::function<bool()>& condition) {
 }
 
 Title make_title(std::uint64_t id, std::string name) {
-  return {.id = TitleId{id},
-          .name = std::move(name),
-          .timeline = {.frames = 1000, .frames_per_block = 15, .rate_num = 30000, .rate_den = 1001},
-          .key = {1, 2, 3, static_cast<std::uint8_t>(id)},
-          .audio_tracks = {"eng", "fra"},
-          .film_id = std::to_string(id)};
+  return {
+      .id = TitleId{id},
+      .name = std::move(name),
+      .timeline = {{.frames_per_block = 15, .rate_num = 30000, .rate_den = 1001}, {.end = 1000}},
+      .key = {1, 2, 3, static_cast<std::uint8_t>(id)},
+      .audio_tracks = {"eng", "fra"},
+      .film_id = std::to_string(id)};
 }
 
 }  // namespace kvod::store

@@ -38,8 +38,8 @@ class Phase {
 };
 
 // A block falls due when the phase reaches its start.
-inline Time due_at(const Timeline& timeline, Phase phase, BlockIndex block) {
-  return phase.reaches(timeline.start_of(block));
+inline Time due_at(const Cadence& cadence, Phase phase, BlockIndex block) {
+  return phase.reaches(cadence.start_of(block));
 }
 
 // The first block that is not yet due, or the film's number of blocks. It may count a block as due

@@ -35,8 +35,8 @@ Title title_of(const wire::Description& description) {
   Title title{
       .id = TitleId{description.id()},
       .name = description.title(),
-      .timeline = {description.frames(), description.frames_per_block(), description.rate_num(),
-                   description.rate_den()},
+      .timeline = {{description.frames_per_block(), description.rate_num(), description.rate_den()},
+                   {.end = description.frames()}},
       .audio_tracks = {description.audio_tracks().begin(), description.audio_tracks().end()}};
   title.retired = description.retired();
   for (const wire::Description::Audio& track : description.audio_traits()) {

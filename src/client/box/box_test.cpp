@@ -151,7 +151,8 @@ TEST_F(BoxTest, ARefusedResumeAsksEveryNodeEvenIfOneIsDead) {
   const Options all = options();
   for (std::uint64_t id = 1; id <= 50; ++id) {
     Uplink uplink(auth::Token::issue(keys, {}), 1, line);
-    Playback session(now, {.id = id, .title = {.timeline = {100}}}, all, hub, uplink, *this);
+    Playback session(now, {.id = id, .title = {.timeline = {.extent = {.end = 100}}}}, all, hub,
+                     uplink, *this);
     wire::ToBox message;
     message.mutable_recalled()->set_session(id);
     session.receive(now, kHome, message);
@@ -203,7 +204,7 @@ TEST_F(BoxTest, LooksPastFullNodesForOneWithRoom) {
 }
 
 TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
-  const Title title{.id = TitleId{7}, .timeline = {1000}};
+  const Title title{.id = TitleId{7}, .timeline = {.extent = {.end = 1000}}};
   for (const bool passed_over : {false, true}) {
     ClientBuffer buffer(title.timeline, 4);
     Intake intake(title, buffer);

@@ -8,7 +8,7 @@
 namespace kvod::box {
 namespace {
 
-constexpr Timeline kFilm{.frames = 12'000};
+constexpr Timeline kFilm{.extent = {.end = 12'000}};
 constexpr Seconds kTenBlocks = 4.9;
 
 Piece block(BlockIndex index) { return {wire::Track::kPlay, index}; }

@@ -27,7 +27,7 @@ class Pressing : public Field {
 
 TEST_F(Pressing, ASkipThatWaitsOutlastsTheEndOfTheFilm) {
   for (const bool scans : {false, true}) {
-    Home& home = watching(kTimeline.frames - (scans ? 500 : 100));
+    Home& home = watching(kTimeline.extent.end - (scans ? 500 : 100));
     if (scans) home.box.scan(now, 32);
     run(200ms);
     home.line_loss = loses_all_but_beacons;
@@ -37,12 +37,12 @@ TEST_F(Pressing, ASkipThatWaitsOutlastsTheEndOfTheFilm) {
     home.line_loss = {};
     run(3s);
     EXPECT_FALSE(home.ending);
-    EXPECT_LT(home.frames.back().second, kTimeline.frames - 2500);
+    EXPECT_LT(home.frames.back().second, kTimeline.extent.end - 2500);
   }
 }
 
 TEST_F(Pressing, TheFilmEndsWhenWhatWaitedThereIsCalledOff) {
-  Home& home = watching(kTimeline.frames - 100);
+  Home& home = watching(kTimeline.extent.end - 100);
   home.line_loss = loses_all_but_beacons;
   home.box.scan(now, -8);
   run(1500ms);
@@ -52,7 +52,7 @@ TEST_F(Pressing, TheFilmEndsWhenWhatWaitedThereIsCalledOff) {
 
 TEST_F(Pressing, AScanThatPlayHasEndedRunsOnToNeitherEnd) {
   for (const int speed : {-32, 32}) {
-    Home& home = watching(speed < 0 ? 3600 : kTimeline.frames - 3600);
+    Home& home = watching(speed < 0 ? 3600 : kTimeline.extent.end - 3600);
     home.box.scan(now, speed);
     run(600ms);
     home.line_loss = loses_all;
@@ -78,7 +78,7 @@ TEST_F(Pressing, ARewindThatReachesTheStartUnseenDoesNotSaveIt) {
 
 TEST_F(Pressing, PlayGoesOnFromTheLastPictureOfAScanThatRanOutInAnOutage) {
   for (const int speed : {-32, 32}) {
-    Home& home = watching(speed < 0 ? 3600 : kTimeline.frames - 3600);
+    Home& home = watching(speed < 0 ? 3600 : kTimeline.extent.end - 3600);
     home.box.scan(now, speed);
     run(600ms);
     home.line_loss = loses_all;
@@ -93,7 +93,7 @@ TEST_F(Pressing, PlayGoesOnFromTheLastPictureOfAScanThatRanOutInAnOutage) {
 }
 
 TEST_F(Pressing, AFilmIsNotFinishedByAScanWhoseLastPicturesDidNotCome) {
-  Home& home = watching(kTimeline.frames - 1500);
+  Home& home = watching(kTimeline.extent.end - 1500);
   home.box.scan(now, 32);
   run(600ms);
   home.line_loss = loses_all;
@@ -133,7 +133,7 @@ TEST_F(Pressing, AnOpeningWithNoFilmSaysOnceWithinTwoSecondsThatItWaits) {
 
 TEST_F(Pressing, AJumpThatOutlastsTheFilmSaysThatItWaits) {
   Home& home = watching(3600);
-  home.box.jump(now, directory.find("film")->timeline.frames - 50);
+  home.box.jump(now, directory.find("film")->timeline.extent.end - 50);
   run(1s);
   home.line_loss = loses_all;
   home.box.jump(now, 100);

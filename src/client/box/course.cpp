@@ -9,19 +9,19 @@ constexpr double kRounding = 1e-9;
 
 // How many blocks a scan covers with each picture.
 double stride(const Course& scan) {
-  return std::max(1.0, std::abs(scan.speed) * kPicturePeriod / scan.timeline.block_length());
+  return std::max(1.0, std::abs(scan.speed) * kPicturePeriod / scan.timeline->block_length());
 }
 
 Duration period(const Course& scan) {
-  return to_duration(stride(scan) * scan.timeline.block_length() / std::abs(scan.speed));
+  return to_duration(stride(scan) * scan.timeline->block_length() / std::abs(scan.speed));
 }
 
 }  // namespace
 
 Piece Course::picture(int number) const {
   const auto covered = static_cast<BlockIndex>(number * stride(*this) + kRounding);
-  const BlockIndex block = timeline.block_of(frame) + (speed < 0 ? -covered : covered);
-  return {wire::Track::kScan, std::clamp(block, 0, timeline.blocks() - 1)};
+  const BlockIndex block = timeline->block_of(frame) + (speed < 0 ? -covered : covered);
+  return {wire::Track::kScan, std::clamp(block, 0, timeline->blocks() - 1)};
 }
 
 Time Course::picture_due(int number) const { return start + number * period(*this); }
@@ -32,9 +32,9 @@ int Course::picture_number(Time now) const {
 
 // A rewind ends on the film's first frame, so that play goes on from the last picture shown.
 int Course::last_picture() const {
-  const BlockIndex first = timeline.block_of(frame);
+  const BlockIndex first = timeline->block_of(frame);
   if (speed < 0) return static_cast<int>(std::ceil(first / stride(*this) - kRounding));
-  return static_cast<int>((timeline.blocks() - 1 - first) / stride(*this) + kRounding);
+  return static_cast<int>((timeline->blocks() - 1 - first) / stride(*this) + kRounding);
 }
 
 void Course::add_needs(FrameIndex next, Time until, Needs& needs) const {
@@ -45,10 +45,10 @@ void Course::add_needs(FrameIndex next, Time until, Needs& needs) const {
     }
     return;
   }
-  while (next < timeline.frames && due(next) <= until) {
-    const BlockIndex block = timeline.block_of(next);
+  while (next < timeline->extent.end && due(next) <= until) {
+    const BlockIndex block = timeline->block_of(next);
     needs.push_back({{wire::Track::kPlay, block}, due(next)});
-    next = timeline.first_frame(block + 1);
+    next = timeline->first_frame(block + 1);
   }
 }
 

@@ -14,14 +14,14 @@ using Needs = absl::InlinedVector<Need, 10>;
 
 // When each frame is due in play, or each picture in a scan, if `frame` is shown at `start`.
 struct Course {
-  Timeline timeline;
+  const Timeline* timeline = nullptr;
   FrameIndex frame = 0;
   Time start;
   int speed = 1;
 
-  Time due(FrameIndex later) const { return start + to_duration(timeline.time_of(later - frame)); }
+  Time due(FrameIndex later) const { return start + to_duration(timeline->time_of(later - frame)); }
   FrameIndex frame_due(Time now) const {
-    return frame + timeline.frame_at(to_seconds(now - start));
+    return frame + timeline->frame_at(to_seconds(now - start));
   }
 
   // A scan's pictures count from 0.

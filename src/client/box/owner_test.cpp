@@ -8,10 +8,10 @@ namespace {
 TEST_F(Field, ABoxThatWaitsAtTheEndKeepsItsSessionUntilItsOwnerClosesIt) {
   Options waiting = options();
   waiting.waits_at_end = waiting.owner_names_place = true;
-  Home& home = watch(waiting, kTimeline.frames - 40);
+  Home& home = watch(waiting, kTimeline.extent.end - 40);
   run(20s);
   ASSERT_EQ(home.box.state(), State::kPaused);
-  EXPECT_EQ(home.frames.back().second, kTimeline.frames - 1);
+  EXPECT_EQ(home.frames.back().second, kTimeline.extent.last());
 
   home.frames.clear();
   home.box.jump(now, 120);
@@ -28,7 +28,7 @@ TEST_F(Field, ABoxThatWaitsAtTheEndKeepsItsSessionUntilItsOwnerClosesIt) {
 TEST_F(Field, AJumpThatWaitsAsTheFilmEndsTakesEffect) {
   Options waiting = options();
   waiting.waits_at_end = true;
-  Home& home = watch(waiting, kTimeline.frames - 40);
+  Home& home = watch(waiting, kTimeline.extent.end - 40);
   run(1s);
   home.line_loss = loses_film;
   home.box.jump(now, 120);

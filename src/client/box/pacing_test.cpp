@@ -104,7 +104,7 @@ class Paced : public testing::Test, Observer, wire::Network {
   Time now_{1s};
   Time began_ = now_;
   BlockIndex arriving_ = 0;
-  Title title_{.id = TitleId{7}, .timeline = {10'000}};
+  Title title_{.id = TitleId{7}, .timeline = {.extent = {.end = 10'000}}};
   Options options_{.access_nodes = {kNode}};
   auth::Token token_ = auth::Token::issue(auth::Keys::from_seed(1), {});
   Uplink uplink_{token_, 1, *this};

@@ -10,8 +10,8 @@ constexpr Seconds kLeapBeyond = 8;  // an estimate, or a late report, moves less
 
 }  // namespace
 
-PlaceKeeper::PlaceKeeper(const Timeline& timeline, bool owner_names_place, Opening opening)
-    : timeline_(timeline),
+PlaceKeeper::PlaceKeeper(const Cadence& cadence, bool owner_names_place, Opening opening)
+    : cadence_(cadence),
       owner_names_place_(owner_names_place),
       viewer_(opening == Opening::kReconnect ? Viewer::kReconnecting : Viewer::kPresent) {}
 
@@ -35,7 +35,7 @@ void PlaceKeeper::name(Place place, std::optional<Time> at) {
   if (named_ == place && (!at || place.finished)) return;
   const bool leaps =
       named_ && (place.finished != named_->finished ||
-                 timeline_.time_of(std::abs(place.frame - named_->frame)) > kLeapBeyond);
+                 cadence_.time_of(std::abs(place.frame - named_->frame)) > kLeapBeyond);
   news_ = std::max(news_, leaps ? News::kLeap : News::kStep);
   owner_names_place_ = true;
   named_ = place;
@@ -51,7 +51,7 @@ std::optional<Reached> PlaceKeeper::choose(Place picture, std::optional<Time> at
     return Reached{*named_, named_at_, touched_, !is_attended()};
   }
   const bool has_moved =
-      picture.finished || timeline_.time_of(picture.frame - first_) >= kWatchingAgain;
+      picture.finished || cadence_.time_of(picture.frame - first_) >= kWatchingAgain;
   if (is_reconnecting() && has_moved) viewer_ = Viewer::kMayBeAway;
   if (is_reconnecting() || !at) return std::nullopt;
   return Reached{picture, *at, touched_, !is_attended()};

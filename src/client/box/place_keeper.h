@@ -17,7 +17,7 @@ struct Reached {
 // Which place a session saves, and whether a viewer is known to be at the screen.
 class PlaceKeeper {
  public:
-  PlaceKeeper(const Timeline& timeline, bool owner_names_place, Opening opening);
+  PlaceKeeper(const Cadence& cadence, bool owner_names_place, Opening opening);
 
   void admitted(Time now, FrameIndex frame);
   void key_pressed(Time now);
@@ -47,7 +47,7 @@ class PlaceKeeper {
   };
   enum class News : std::uint8_t { kNone, kStep, kLeap };
 
-  Timeline timeline_;
+  Cadence cadence_;
   bool owner_names_place_;
   Viewer viewer_;
   Time touched_;

@@ -125,7 +125,7 @@ TEST_F(BehindADecoder, APauseAfterAnInterruptionActsOnTheFrameOnTheScreen) {
 }
 
 TEST_F(BehindADecoder, TheFilmEndsOnlyWhenTheScreenHasReachedItsEnd) {
-  open(kTimeline.frames - 40);
+  open(kTimeline.extent.end - 40);
   run(5s);
   EXPECT_FALSE(home->ending);
   decode(2s);
@@ -179,9 +179,9 @@ TEST_F(ForADistantPlayer, OnlyWhatTheOwnerNamesIsSaved) {
 }
 
 TEST_F(ForADistantPlayer, TheEndCountsOnlyIfTheOwnerSaysSo) {
-  const FrameIndex near_the_end = kTimeline.frames - 50;
-  EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{near_the_end}), near_the_end);
-  EXPECT_EQ(saved_after(kTimeline.frames - 100, Place{near_the_end, true}), 0);
+  const FrameIndex near_the_end = kTimeline.extent.end - 50;
+  EXPECT_EQ(saved_after(kTimeline.extent.end - 100, Place{near_the_end}), near_the_end);
+  EXPECT_EQ(saved_after(kTimeline.extent.end - 100, Place{near_the_end, true}), 0);
 }
 
 TEST_F(ForADistantPlayer, APlaceThatIsNamedDuringAPauseIsSavedOnce) {
@@ -260,7 +260,7 @@ TEST_P(TrailingBox, IsSentFilmBeyondItsWindowUnlessItBorrows) {
 INSTANTIATE_TEST_SUITE_P(Borrows, TrailingBox, testing::Bool());
 
 TEST_F(Field, AFrozenBoxPlaysOnFromWhereItWas) {
-  Home& home = watch(options(), kTimeline.frames - 500);
+  Home& home = watch(options(), kTimeline.extent.end - 500);
   run(3s);
   const FrameIndex last = home.frames.back().second;
   home.frames.clear();
@@ -275,7 +275,7 @@ TEST_F(Field, AFrozenBoxPlaysOnFromWhereItWas) {
 }
 
 TEST_F(Field, AnEndingThatWasLostIsNotTakenForSeen) {
-  Home& home = watch(options(), kTimeline.frames - 250);
+  Home& home = watch(options(), kTimeline.extent.end - 250);
   run(2s);
   home.line_loss = loses_film;
   run(12s);

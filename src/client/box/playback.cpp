@@ -365,7 +365,7 @@ void Playback::fetch(Time now) {
   }
   if (granted != nullptr) {
     // The old feed has been given up, and the picture lives on what is left of it.
-    const Course course{timeline, granted->command.frame, now, granted->command.speed};
+    const Course course{&timeline, granted->command.frame, now, granted->command.speed};
     course.add_needs(course.speed == 1 ? course.frame : 0, now + Intake::kHorizon, needs);
   } else if (!breaker_.resting()) {
     playout_.add_needs(now, Intake::kHorizon, needs);

@@ -314,8 +314,6 @@ bool Playback::node_is_astray(Time now) const {
   return kept.from - in_hand.until >= kWorthAPatch;
 }
 
-FrameIndex Playback::clamp(FrameIndex frame) const {
-  return std::clamp<FrameIndex>(frame, 0, title_.timeline.frames - 1);
-}
+FrameIndex Playback::clamp(FrameIndex frame) const { return title_.timeline.extent.clamp(frame); }
 
 }  // namespace kvod::box

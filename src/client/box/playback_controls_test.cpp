@@ -51,7 +51,7 @@ class Controls : public testing::Test, Observer, wire::Network {
   void leave(Address /*group*/) override {}
 
   Time now_{1s};
-  Title title_{.id = TitleId{7}, .timeline = {10'000}};
+  Title title_{.id = TitleId{7}, .timeline = {.extent = {.end = 10'000}}};
   Options options_{.access_nodes = {kNode}};
   Uplink uplink_{auth::Token::issue(auth::Keys::from_seed(1), {}), 1, *this};
   Hub hub_ = [] {

@@ -36,7 +36,11 @@ constexpr Seconds kLastMoment = 0.5;  // a player may never name the very last f
 
 Playout::Playout(const Timeline& timeline, const ClientBuffer& buffer, Observer& observer,
                  bool every_frame, std::optional<Decoder> decoder)
-    : buffer_(buffer), observer_(observer), every_frame_(every_frame), course_{timeline} {
+    : timeline_(timeline),
+      buffer_(buffer),
+      observer_(observer),
+      every_frame_(every_frame),
+      course_{&timeline} {
   if (decoder) screen_.emplace(timeline, *decoder);
 }
 
@@ -54,14 +58,13 @@ void Playout::move_to(Time now, FrameIndex frame) {
 }
 
 bool Playout::ready(Time now, const Command& command, const Reception& reception, Feed feed) const {
-  const Timeline& timeline = course_.timeline;
-  const BlockIndex first = timeline.block_of(command.frame);
+  const BlockIndex first = timeline_.block_of(command.frame);
   if (command.kind == CommandKind::kScan) {
     return buffer_.whole({wire::Track::kScan, first}) != nullptr;
   }
   const BlockIndex next = buffer_.runs_from(first).first.until;
-  if (next == first || next == timeline.blocks()) return next > first;
-  const Duration in_hand = to_duration(timeline.start_of(next) - timeline.time_of(command.frame));
+  if (next == first || next == timeline_.blocks()) return next > first;
+  const Duration in_hand = to_duration(timeline_.start_of(next) - timeline_.time_of(command.frame));
   if (feed.overtaken && phase_ == Phase::kPlaying && in_hand < left_to_show(now)) return false;
   if (feed.slow) return in_hand >= kSlowCushion;
   if (phase_ == Phase::kWaiting && in_hand < kOpeningCushion) return false;
@@ -75,15 +78,13 @@ bool Playout::ready(Time now, const Command& command, const Reception& reception
 }
 
 Duration Playout::left_to_show(Time now) const {
-  const Timeline& timeline = course_.timeline;
-  const BlockIndex lacking = buffer_.runs_from(timeline.block_of(next_)).first.until;
-  return std::min(course_.due(timeline.first_frame(lacking)) - now, kEnoughToBridge);
+  const BlockIndex lacking = buffer_.runs_from(timeline_.block_of(next_)).first.until;
+  return std::min(course_.due(timeline_.first_frame(lacking)) - now, kEnoughToBridge);
 }
 
 bool Playout::runs_dry(Time now) const {
-  const Timeline& timeline = course_.timeline;
   return phase_ == Phase::kPlaying && !gap_since_ && left_to_show(now) < kEnoughToBridge &&
-         buffer_.runs_from(timeline.block_of(next_)).first.until < timeline.blocks();
+         buffer_.runs_from(timeline_.block_of(next_)).first.until < timeline_.blocks();
 }
 
 // Frames that a decoder has yet to show, and never will if it is emptied now.
@@ -108,7 +109,7 @@ void Playout::begin(Time now, const Command& command) {
   next_ = command.frame;
   if (command.kind == CommandKind::kPause) return;
   phase_ = command.kind == CommandKind::kScan ? Phase::kScanning : Phase::kPlaying;
-  course_ = {course_.timeline, command.frame, now, command.speed};
+  course_ = {&timeline_, command.frame, now, command.speed};
   next_picture_ = 0;
   scanned_at_ = now;
   if (screen_ && goes_on) {
@@ -125,7 +126,7 @@ void Playout::begin(Time now, const Command& command) {
 
 void Playout::go_on(Time now) {
   phase_ = Phase::kPlaying;
-  course_ = {course_.timeline, next_, now};
+  course_ = {&timeline_, next_, now};
   advance(now);
 }
 
@@ -165,7 +166,7 @@ void Playout::advance(Time now) {
 }
 
 void Playout::play(Time now) {
-  while (!full_since_ && next_ < course_.timeline.frames && course_.due(next_) <= now) {
+  while (!full_since_ && next_ < timeline_.extent.end && course_.due(next_) <= now) {
     if (screen_ && next_ >= screen_->limit()) {
       name_gap(now);
       gap_since_.reset();
@@ -196,7 +197,7 @@ void Playout::play(Time now) {
     next_ = last + 1;
     if (breaks_off || last == last_in_block(last)) name_gap(now);
   }
-  if (next_ == course_.timeline.frames) phase_ = Phase::kEnded;
+  if (next_ == timeline_.extent.end) phase_ = Phase::kEnded;
 }
 
 // After a long stall, film may be coming no faster than it is shown. A block in reserve then saves
@@ -204,7 +205,7 @@ void Playout::play(Time now) {
 bool Playout::rebuffers(Time now) const {
   if (!stall_until_ || now >= *stall_until_ || now < course_.due(next_) + kLongStall) return false;
   const FrameIndex after = last_in_block(next_) + 1;
-  return after < course_.timeline.frames && block_with(after) == nullptr;
+  return after < timeline_.extent.end && block_with(after) == nullptr;
 }
 
 // A late picture is shown until a later one can be, so the scan keeps its speed. One that is too
@@ -215,7 +216,7 @@ void Playout::scan(Time now) {
   const int last = course_.last_picture();
   const int due = std::min(course_.picture_number(now), last);
   const auto frame_of = [&](int number) {
-    return course_.timeline.first_frame(course_.picture(number).index);
+    return timeline_.first_frame(course_.picture(number).index);
   };
   const auto called_off = [this] { return gap_since_ && held_until_ != Time{}; };
   for (int number = due; number >= next_picture_ && !called_off(); --number) {
@@ -262,7 +263,7 @@ void Playout::name_gap(Time now) {
   const FrameIndex count = std::exchange(unnamed_, 0);
   if (count == 0) return;
   const FrameIndex first = next_ - count;
-  report_gap(now, first, count, {wire::Track::kPlay, course_.timeline.block_of(first)});
+  report_gap(now, first, count, {wire::Track::kPlay, timeline_.block_of(first)});
 }
 
 void Playout::report_gap(Time now, FrameIndex first, FrameIndex count, Piece piece) {
@@ -320,16 +321,16 @@ Time Playout::deadline() const {
 bool Playout::over() const {
   if (phase_ != Phase::kEnded) return false;
   return !screen_ || (played_out() && handed_over_ == 0) ||
-         (screen_->named() && screen_->seen() + course_.timeline.frame_at(kLastMoment) >= shown_);
+         (screen_->named() && screen_->seen() + timeline_.frame_at(kLastMoment) >= shown_);
 }
 
 FrameIndex Playout::place() const {
   const bool still =
       phase_ == Phase::kWaiting || phase_ == Phase::kPaused || phase_ == Phase::kRewound;
-  if (!screen_ || still) return std::min(next_, course_.timeline.frames - 1);
+  if (!screen_ || still) return std::min(next_, timeline_.extent.last());
   if (!screen_->named()) return screen_->first();
   if (course_.speed != 1) return screen_->seen();
-  return std::min(screen_->seen() + 1, course_.timeline.frames - 1);
+  return std::min(screen_->seen() + 1, timeline_.extent.last());
 }
 
 FrameIndex Playout::on_screen(Time now) const {
@@ -345,10 +346,9 @@ std::optional<Time> Playout::reached_at(Time now) const {
 
 FrameIndex Playout::wanted_from() const {
   if (phase_ != Phase::kPlaying || !gap_since_) return next_;
-  const Seconds spell = course_.timeline.time_of(next_ - spell_from_);
+  const Seconds spell = timeline_.time_of(next_ - spell_from_);
   const Seconds notice = std::clamp(spell, kGapNotice, kLongestGapNotice);
-  return std::min(last_in_block(next_ + course_.timeline.frame_at(notice)) + 1,
-                  course_.timeline.frames - 1);
+  return std::min(last_in_block(next_ + timeline_.frame_at(notice)) + 1, timeline_.extent.last());
 }
 
 void Playout::add_needs(Time now, Duration horizon, Needs& needs) const {
@@ -357,18 +357,17 @@ void Playout::add_needs(Time now, Duration horizon, Needs& needs) const {
     const int late = std::min(course_.picture_number(now) - 1, course_.last_picture());
     course_.add_needs(std::max(next_picture_, late), now + horizon, needs);
   } else if (phase_ == Phase::kPlaying) {
-    const Course course = stall_until_ ? Course{course_.timeline, next_, now} : course_;
+    const Course course = stall_until_ ? Course{&timeline_, next_, now} : course_;
     course.add_needs(wanted_from(), now + horizon, needs);
   }
 }
 
 const ClientBuffer::Slot* Playout::block_with(FrameIndex frame) const {
-  return buffer_.whole({wire::Track::kPlay, course_.timeline.block_of(frame)});
+  return buffer_.whole({wire::Track::kPlay, timeline_.block_of(frame)});
 }
 
 FrameIndex Playout::last_in_block(FrameIndex frame) const {
-  const Timeline& timeline = course_.timeline;
-  return std::min(timeline.first_frame(timeline.block_of(frame) + 1), timeline.frames) - 1;
+  return std::min(timeline_.first_frame(timeline_.block_of(frame) + 1), timeline_.extent.end) - 1;
 }
 
 }  // namespace kvod::box

@@ -31,6 +31,7 @@ class Playout {
     bool overtaken;  // by a later command, so the node may stop it at any moment
   };
 
+  // Keeps the references.
   Playout(const Timeline& timeline, const ClientBuffer& buffer, Observer& observer,
           bool every_frame, std::optional<Decoder> decoder = {});
 
@@ -105,6 +106,7 @@ class Playout {
   const ClientBuffer::Slot* block_with(FrameIndex frame) const;
   FrameIndex last_in_block(FrameIndex frame) const;
 
+  const Timeline& timeline_;
   const ClientBuffer& buffer_;
   Observer& observer_;
   bool every_frame_;

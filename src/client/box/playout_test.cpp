@@ -33,7 +33,7 @@ class PlayoutTest : public testing::Test, public Observer {
   }
   static std::int64_t ms(Duration duration) { return duration / 1ms; }
 
-  static constexpr Timeline kFilm{.frames = 1'200};
+  static constexpr Timeline kFilm{.extent = {.end = 1'200}};
   ClientBuffer buffer{kFilm, 44};
   Playout playout{kFilm, buffer, *this, false};
   Time now;

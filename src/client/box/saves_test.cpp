@@ -300,7 +300,7 @@ TEST_F(Saves, AShorterMasterStrandsNoPlaceOrBookmark) {
   home.box.bookmark(now);
   const FrameIndex mark = quit(home);
   Title film = *directory.find(access::test::kFilm);
-  film.timeline.frames = 1000;
+  film.timeline.extent.end = 1000;
   directory.put(film);
   home.box.list_unfinished(now);
   run(1s);

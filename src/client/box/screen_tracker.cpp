@@ -11,11 +11,11 @@ constexpr int kMostTrim = 1000;
 
 }  // namespace
 
-ScreenTracker::ScreenTracker(const Timeline& timeline, Decoder decoder)
+ScreenTracker::ScreenTracker(const Cadence& cadence, Decoder decoder)
     : has_clock_(decoder.has_clock),
       delay_(to_duration(decoder.delay)),
-      capacity_(timeline.frame_at(decoder.capacity) + 1),
-      slack_(std::max<FrameIndex>(1, timeline.frame_at((decoder.capacity - decoder.delay) / 2))) {}
+      capacity_(cadence.frame_at(decoder.capacity) + 1),
+      slack_(std::max<FrameIndex>(1, cadence.frame_at((decoder.capacity - decoder.delay) / 2))) {}
 
 void ScreenTracker::restart(Time now, FrameIndex first) {
   first_ = first;

@@ -9,7 +9,7 @@ namespace kvod::box {
 // frames may be handed over, and how the decoder's clock differs from the library's.
 class ScreenTracker {
  public:
-  ScreenTracker(const Timeline& timeline, Decoder decoder);
+  ScreenTracker(const Cadence& cadence, Decoder decoder);
 
   // The decoder has been emptied, and `first` is the next frame that it gets.
   void restart(Time now, FrameIndex first);

@@ -91,7 +91,7 @@ void PlayerSession::reports(Time now, const Report& report) {
   }
   sitting_.stalls += report.stalls;
   deck_.call(Deck::PlayerReported{timeline_->frame_at(sitting_.watched), sitting_.stalls});
-  reached({std::min(timeline_->frame_at(place), timeline_->frames - 1),
+  reached({std::min(timeline_->frame_at(place), timeline_->extent.last()),
            place >= timeline_->length() - kLastMoments, Evidence::kReported},
           sitting_.reached_at);
 }

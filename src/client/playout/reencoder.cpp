@@ -32,8 +32,8 @@ av::Owned<AVCodecContext> open_encoder(const AVFrame& like, AVRational frame_rat
 
 }  // namespace
 
-Reencoder::Reencoder(const Timeline& timeline, std::span<const media::ts::Frame> block)
-    : frame_rate_{timeline.rate_num, timeline.rate_den},
+Reencoder::Reencoder(const Cadence& cadence, std::span<const media::ts::Frame> block)
+    : frame_rate_{cadence.rate_num, cadence.rate_den},
       count_(block.size()),
       undecoded_(block),
       decoder_(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264))) {

@@ -9,7 +9,7 @@ namespace kvod::playout {
 class Reencoder {
  public:
   // It keeps the span.
-  Reencoder(const Timeline& timeline, std::span<const media::ts::Frame> block);
+  Reencoder(const Cadence& cadence, std::span<const media::ts::Frame> block);
 
   // The picture that is shown at `place`, which must be later than the last one asked for.
   // For `number`, see to_raw_picture.

@@ -60,7 +60,7 @@ void Narrator::admitted(Time, const Title& title, FrameIndex frame,
   screen_.tune(title);
   screen_.tell({.kind = Kind::kAdmitted,
                 .text = fmt::format("Playing from {} of {}, through access node {}", clock(frame),
-                                    clock(title_.timeline.frames), raw(node)),
+                                    clock(title_.timeline.extent.end), raw(node)),
                 .frame = frame,
                 .bookmarks = {bookmarks.begin(), bookmarks.end()},
                 .others = std::exchange(others_, {})});

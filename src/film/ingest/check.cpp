@@ -71,7 +71,7 @@ std::vector<Seconds> check_block(const PlayTrack& asset, BlockIndex block, const
   const std::vector<ts::Frame> frames = ts::unwrap_block(asset.read(block));
   const FrameIndex first = asset.timeline().first_frame(block);
   if (first + std::ssize(frames) !=
-      std::min(recipe.timeline.frames, asset.timeline().first_frame(block + 1))) {
+      std::min(recipe.timeline.extent.end, asset.timeline().first_frame(block + 1))) {
     throw DoesNotFit("block {} of its asset lacks pictures", block);
   }
   check_pictures(frames, first, film, recipe);
@@ -94,8 +94,9 @@ void check_asset(const std::filesystem::path& asset, const Key& key, const Film&
                  const Recipe& recipe, const std::function<void(double)>& progress) {
   const PlayTrack blocks(asset, key);
   const Timeline& timeline = blocks.timeline();
-  if (timeline.frames != recipe.timeline.frames) {
-    throw DoesNotFit("its asset has {} pictures, not {}", timeline.frames, recipe.timeline.frames);
+  if (timeline.extent.end != recipe.timeline.extent.end) {
+    throw DoesNotFit("its asset has {} pictures, not {}", timeline.extent.end,
+                     recipe.timeline.extent.end);
   }
 
   std::vector<Seconds> heard(recipe.sound.size());

@@ -54,7 +54,7 @@ TEST_F(CheckTest, EndsTheMakingOfEveryAsset) {
 }
 
 TEST_F(CheckTest, NoticesAMissingPicture) {
-  ++recipe.timeline.frames;
+  ++recipe.timeline.extent.end;
   EXPECT_THAT(complaint(), HasSubstr("has 50 pictures, not 51"));
 }
 

@@ -191,7 +191,7 @@ class Job {
     const auto old = submission_.film ? std::optional(action.film.title()) : std::nullopt;
     if (!request_.disks_gone) require_disks(submission_.asset, old, catalog_, cluster_);
     Limits limits = request_.limits;
-    if (old) limits.forerunner = {old->timeline, action.kind == Action::Kind::kKeep};
+    if (old) limits.forerunner = {old->timeline.cadence(), action.kind == Action::Kind::kKeep};
     // So that a refusal does not take the hours of an encoding.
     if (old && source_.declared_length) {
       place_shift(action.film, *source_.declared_length, kHeadersError);

@@ -72,10 +72,10 @@ Made transcode(const Film& film, TitleId id, double stream_kbps, const std::file
 // An earlier release may have given the same master another rate, and gave interlaced pictures half
 // of today's. Another master at any other rate has other frames, so no position would fit it.
 void keep_rate_of(const Limits::Forerunner& forerunner, Film& film) {
-  const Timeline& old = forerunner.timeline;
+  const Cadence& old = forerunner.cadence;
   const auto is_old_rate = [&](int divisor) {
-    const Timeline timeline{.rate_num = film.rate.num, .rate_den = film.rate.den * divisor};
-    return timeline.frame_at(3600) == old.frame_at(3600);
+    const Cadence cadence{.rate_num = film.rate.num, .rate_den = film.rate.den * divisor};
+    return cadence.frame_at(3600) == old.frame_at(3600);
   };
   if (is_old_rate(1)) return;
   const bool halved = is_old_rate(2) && film.tracks.picture[0]->pictures.has_fields;

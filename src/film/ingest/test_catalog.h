@@ -37,8 +37,9 @@ class TestCatalog {
     action.film = amend(action.film.key, [&](store::Film& film) {
       film = action.film;
       if (action.kind != Action::Kind::kAdd && action.kind != Action::Kind::kReplace) return;
-      film.publish(
-          {.asset = {submission.asset}, .timeline = {.frames = 25}, .master = file.master});
+      film.publish({.asset = {submission.asset},
+                    .timeline = {.extent = {.end = 25}},
+                    .master = file.master});
     });
     return action;
   }

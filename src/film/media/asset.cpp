@@ -45,7 +45,7 @@ std::uint64_t checksum_of(const Header& header) {
 }
 
 Timeline timeline_of(const Header& header) {
-  return {header.frames, header.frames_per_block, header.rate_num, header.rate_den};
+  return {{header.frames_per_block, header.rate_num, header.rate_den}, {.end = header.frames}};
 }
 
 Header parse_header(const Bytes& bytes) {
@@ -149,7 +149,7 @@ void AssetIndex::write(File& file) const {
   Header header{.version = version_,
                 .frames_per_block = timeline_.frames_per_block,
                 .title = raw(title_),
-                .frames = timeline_.frames,
+                .frames = timeline_.extent.end,
                 .rate_num = timeline_.rate_num,
                 .rate_den = timeline_.rate_den,
                 .index_offset = index_offset(),

@@ -29,7 +29,7 @@ AssetIndex read_index(const Bytes& file) {
 TEST(Asset, TheStoredSampleOfVersionOneOpens) {
   const AssetIndex index = verify_asset(kSample);
   EXPECT_EQ(index.title(), kSampleTitle);
-  EXPECT_EQ(index.timeline(), (Timeline{6, 2, 4, 1}));
+  EXPECT_EQ(index.timeline(), (Timeline{{2, 4, 1}, {.end = 6}}));
   const File file(kSample, File::Mode::kRead);
   const wire::BlockName name{kSampleTitle, wire::Track::kPlay, 2};
   const wire::BlockRef block = index.read_block(file, AssetIndex::entry_of(name));

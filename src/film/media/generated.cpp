@@ -84,7 +84,7 @@ Title make_title(const CatalogSpec& spec, int rank) {
   Title title{.id = TitleId{random.next() | 1}, .name = fmt::format("film-{}", rank)};
   title.timeline.frames_per_block = kFramesPerBlock;
   title.timeline.rate_num = spec.fps;
-  title.timeline.frames =
+  title.timeline.extent.end =
       std::max<FrameIndex>(1, std::llround(random.between(spec.shortest, spec.longest) * spec.fps));
   for (std::uint8_t& byte : title.key) byte = random.next();
   title.film_id = title.name;
@@ -113,7 +113,7 @@ wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
   if (title == nullptr || name.index < 0 || name.index >= title->timeline.blocks()) return nullptr;
   const FrameIndex first = title->timeline.first_frame(name.index);
   const FrameIndex count = std::min<FrameIndex>(
-      name.track == wire::Track::kScan ? 1 : kFramesPerBlock, title->timeline.frames - first);
+      name.track == wire::Track::kScan ? 1 : kFramesPerBlock, title->timeline.extent.end - first);
 
   std::array<std::size_t, kFramesPerBlock> sizes{};
   for (FrameIndex i = 0; i < count; ++i) sizes[i] = frame_bytes(first + i);
@@ -134,7 +134,7 @@ wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
 
 bool GeneratedCatalog::verify_frame(TitleId title, FrameIndex frame, ByteView bytes) const {
   const Title* found = find(title);
-  return found != nullptr && frame >= 0 && frame < found->timeline.frames &&
+  return found != nullptr && frame >= 0 && frame < found->timeline.extent.end &&
          bytes.size() == frame_bytes(frame) && Pattern(title, frame).matches(bytes);
 }
 

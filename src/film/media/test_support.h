@@ -18,7 +18,7 @@ inline void write_asset(const std::filesystem::path& path, TitleId title, BlockI
     const std::array frames{Bytes(frame_bytes, 2 * block), Bytes(frame_bytes, 2 * block + 1)};
     writer.add(Frames::pack(frames), Frames::pack(std::span(frames).first(1)));
   }
-  writer.finish({.frames = 2 * blocks, .frames_per_block = 2, .rate_num = 4});
+  writer.finish({{.frames_per_block = 2, .rate_num = 4}, {.end = 2 * blocks}});
 }
 
 inline Bytes contents_of(const std::filesystem::path& path) {

@@ -174,7 +174,7 @@ Action Seat::press(Seconds now) {
 }
 
 Seconds Seat::clamp_to_film(Seconds position) const {
-  return std::clamp(position, 0.0, timeline().time_of(timeline().frames - 1));
+  return std::clamp(position, 0.0, timeline().time_of(timeline().extent.last()));
 }
 
 }  // namespace kvod::lab

@@ -14,7 +14,7 @@ TEST_F(Check, PassesAnEveningWithEveryControl) {
   viewer.play(4).scan(8).show_scan(24).resume().play(3).scan(-8).show_scan(-24).resume().play(1);
   viewer.command(Kind::kSeek, 9).play(0.2).command(Kind::kSeek, 5000).play(1).effect().play(0.4);
   viewer.stall(0.2).play(8).note(Moved{1}).save(5100).reboot(300, {333}).play(5);
-  viewer.seek(Story::kFilm.frames - 50).play(2).close(Close::Reason::kEnd).note(BoxUsage{8});
+  viewer.seek(Story::kFilm.extent.end - 50).play(2).close(Close::Reason::kEnd).note(BoxUsage{8});
   recording.usage.push_back({1, {Role::kAccess, 0}, 4200, 500});
   EXPECT_TRUE(verdict().passed()) << verdict().to_string();
   EXPECT_THAT(verdict().counts, testing::Each(testing::Optional(0)));
@@ -58,7 +58,7 @@ TEST_F(Check, OrderCatchesFramesDuringAPauseOrAfterTheClose) {
 }
 
 TEST_F(Check, OrderCatchesAFilmThatEndsEarly) {
-  viewer.open(Story::kFilm.frames - 101).play(4).close(Close::Reason::kEnd);
+  viewer.open(Story::kFilm.extent.end - 101).play(4).close(Close::Reason::kEnd);
   EXPECT_EQ(broken(), "order");
 }
 

@@ -26,8 +26,8 @@ class Order {
       for (const Line& line : stretch.picture) check_line(stretch, line);
       previous = &stretch;
     }
-    if (previous != nullptr && previous->mode == Mode::kPlay && timeline_.frames > 0 &&
-        session_.closed == Close::Reason::kEnd && here_ < timeline_.frames) {
+    if (previous != nullptr && previous->mode == Mode::kPlay && !timeline_.extent.empty() &&
+        session_.closed == Close::Reason::kEnd && here_ < timeline_.extent.end) {
       broken(session_.ended_at, here_, "the film ended before this frame was presented");
     }
   }
@@ -39,7 +39,7 @@ class Order {
 
   FrameIndex clamped(FrameIndex frame) const {
     return std::max<FrameIndex>(
-        0, timeline_.frames > 0 ? std::min(frame, timeline_.frames - 1) : frame);
+        0, timeline_.extent.empty() ? frame : std::min(frame, timeline_.extent.last()));
   }
 
   // What was on the screen at `t`, or would have been but for a gap.

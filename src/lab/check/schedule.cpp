@@ -60,9 +60,10 @@ std::vector<Beat> schedule_of(const Session& session, const Stretch& stretch) {
   Clock clock(session.timeline, opening ? stretch.picture.front().t : stretch.from,
               stretch.asked.value_or(0));
   for (const Line& line : stretch.picture) clock.add(line.t, line.event);
-  const bool played_out = session.timeline.frames > 0 ? clock.next() >= session.timeline.frames
-                                                      : &stretch == &session.stretches.back() &&
-                                                            session.closed == Close::Reason::kEnd;
+  const bool played_out =
+      !session.timeline.extent.empty()
+          ? clock.next() >= session.timeline.extent.end
+          : &stretch == &session.stretches.back() && session.closed == Close::Reason::kEnd;
   if (!played_out) clock.stop(stretch.until);
   return std::move(clock).beats();
 }

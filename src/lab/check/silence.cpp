@@ -47,7 +47,7 @@ bool waits_at_an_end(const Session& session, const Stretch& scan, Seconds t) {
   const FrameIndex last = run != nullptr ? run->last : gap->first;
   const Timeline& timeline = session.timeline;
   const FrameIndex step = timeline.frames_per_block + timeline.frame_at(scan.speed * kScanPeriod);
-  if (scan.speed < 0 ? last > 0 : last + step < timeline.frames) return false;
+  if (scan.speed < 0 ? last > 0 : last + step < timeline.extent.end) return false;
   return std::ranges::any_of(session.requests, [&](const Request& request) {
     return request.t <= t && request.settled_at >= t;
   });

@@ -10,7 +10,7 @@ namespace kvod::lab {
 class Story {
  public:
   using Kind = history::Command::Kind;
-  static constexpr Timeline kFilm{100'000};
+  static constexpr Timeline kFilm{.extent = {.end = 100'000}};
   static constexpr std::uint64_t kTitleId = 11;
 
   Story(history::Recording& recording, history::ViewerNumber viewer, std::string title = "film-1")

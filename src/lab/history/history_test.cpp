@@ -27,21 +27,22 @@ class History : public testing::Test {
 };
 
 TEST_F(History, EveryLineReadsBackAsItWasWritten) {
-  const std::vector<Event> events = {Open{"a \"film\"\n", 5, Timeline{99, 15, 30000, 1001}, 0.25},
-                                     Open{"b"},
-                                     Admitted{7, {1, 2}, 3},
-                                     Refused{"full"},
-                                     Command{4, Command::Kind::kScan, 24, -8},
-                                     Effect{4},
-                                     Frames{24, 0, 3, 1.5, false},
-                                     Gap{3, 4, "lost"},
-                                     Stall{9, 12.5},
-                                     Interrupted{},
-                                     Save{2, 8, true},
-                                     Saved{2},
-                                     Moved{6},
-                                     Close{Close::Reason::kRunOver},
-                                     BoxUsage{3.5, 7}};
+  const std::vector<Event> events = {
+      Open{"a \"film\"\n", 5, Timeline{{15, 30000, 1001}, {.end = 99}}, 0.25},
+      Open{"b"},
+      Admitted{7, {1, 2}, 3},
+      Refused{"full"},
+      Command{4, Command::Kind::kScan, 24, -8},
+      Effect{4},
+      Frames{24, 0, 3, 1.5, false},
+      Gap{3, 4, "lost"},
+      Stall{9, 12.5},
+      Interrupted{},
+      Save{2, 8, true},
+      Saved{2},
+      Moved{6},
+      Close{Close::Reason::kRunOver},
+      BoxUsage{3.5, 7}};
   Writer first(dir, "first");
   for (const Event& event : events) first.write(0.125, 11, event);
   first.write(Fault{2, true, "cut", {Role::kStore, 1}, Role::kBoxes});

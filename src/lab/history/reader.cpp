@@ -102,8 +102,9 @@ Open read_open(const Fields& line) {
     return static_cast<std::int32_t>(line.within<std::int64_t>(key, 1, 1 << 20));
   };
   if (line.has("film_frames")) {
-    open.timeline.emplace(Timeline{line.frames("film_frames"), small("key_every"),
-                                   small("rate_num"), small("rate_den")});
+    const Extent extent{.end = line.frames("film_frames")};
+    open.timeline.emplace(
+        Timeline{{small("key_every"), small("rate_num"), small("rate_den")}, extent});
   }
   return open;
 }

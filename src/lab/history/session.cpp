@@ -28,7 +28,7 @@ Timeline guess_timeline(std::span<const Line> lines) {
     const auto* run = std::get_if<Frames>(&line.event);
     if (run == nullptr || !is_normal_play(*run) || run->t_last - line.t < 4) continue;
     for (const auto& [num, den] : kUsualRates) {
-      const Timeline guess{0, Timeline().frames_per_block, num, den};
+      const Timeline guess{{.rate_num = num, .rate_den = den}};
       if (std::abs(guess.time_of(run->count - 1) - (run->t_last - line.t)) < 0.002) return guess;
     }
     break;

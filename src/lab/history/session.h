@@ -50,7 +50,7 @@ struct Residence {
 struct Session {
   ViewerNumber viewer = 0;
   Open open;
-  Timeline timeline;  // `frames` is 0 if the history does not say
+  Timeline timeline;  // its extent is empty if the history does not say
   Seconds opened_at = 0;
   Seconds ended_at = 0;
   std::optional<Admitted> admitted;

@@ -32,7 +32,7 @@ class Fields {
     if (open.lies) add(R"(,"lies":true)");
     if (open.title_id) add(R"(,"title_id":{})", *open.title_id);
     if (const std::optional<Timeline>& film = open.timeline) {
-      add(R"(,"film_frames":{},"key_every":{},"rate_num":{},"rate_den":{})", film->frames,
+      add(R"(,"film_frames":{},"key_every":{},"rate_num":{},"rate_den":{})", film->extent.end,
           film->frames_per_block, film->rate_num, film->rate_den);
     }
   }

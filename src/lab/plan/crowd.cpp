@@ -37,8 +37,7 @@ Seconds Crowd::position_of(const Viewer& viewer, Seconds now) const {
   const Motion& motion = viewer.motion;
   const Timeline& timeline = title_of(viewer).timeline;
   const Seconds position = motion.position + motion.speed * std::max(0.0, now - motion.since);
-  const FrameIndex frame =
-      std::clamp<FrameIndex>(timeline.frame_at(position), 0, timeline.frames - 1);
+  const FrameIndex frame = timeline.extent.clamp(timeline.frame_at(position));
   return motion.mode == Mode::kScan ? timeline.start_of(timeline.block_of(frame))
                                     : timeline.time_of(frame);
 }
@@ -103,7 +102,7 @@ void Crowd::on_timer(Nodes& nodes, Viewer& viewer, Seconds now) {
 
 void Crowd::act(Nodes& nodes, Viewer& viewer, Seconds now) {
   const Seconds here = viewer.wanted ? viewer.wanted->position : position_of(viewer, now);
-  const Seconds last = title_of(viewer).timeline.time_of(title_of(viewer).timeline.frames - 1);
+  const Seconds last = title_of(viewer).timeline.time_of(title_of(viewer).timeline.extent.last());
   const Action action = viewer.seat.take(now);
   const auto play = [&](Seconds position) {
     command(nodes, viewer, {Mode::kPlay, std::clamp(position, 0.0, last), 1}, now);
@@ -247,7 +246,7 @@ void Crowd::tell_close(Nodes& nodes, const Viewer& viewer, int node, Seconds now
 
 sharing::Command Crowd::ask_for(Viewer& viewer, const Motion& motion) {
   const Timeline& timeline = title_of(viewer).timeline;
-  const FrameIndex frame = std::min(timeline.frame_at(motion.position), timeline.frames - 1);
+  const FrameIndex frame = std::min(timeline.frame_at(motion.position), timeline.extent.last());
   const BlockIndex block = timeline.block_of(frame);
   sharing::Command command{++viewer.command, motion.mode, frame,
                            viewer.box.in_hand(block, memory_of(viewer), timeline)};

@@ -35,7 +35,7 @@ void refuse_hopeless_lines(const Scenario& scenario) {
   }
 }
 
-Overhead::Overhead(const line::Impairment& line, const Timeline& blocks, double stream_bytes_per_s)
+Overhead::Overhead(const line::Impairment& line, const Cadence& blocks, double stream_bytes_per_s)
     : line_(line),
       loss_(std::min(kHopelessLoss, line.loss + line.shared_loss)),
       packets_(std::ceil(stream_bytes_per_s * blocks.block_length() / wire::kMaxPayload)),

@@ -14,7 +14,7 @@ void refuse_hopeless_lines(const Scenario& scenario);
 
 class Overhead {
  public:
-  Overhead(const line::Impairment& line, const Timeline& blocks, double stream_bytes_per_s);
+  Overhead(const line::Impairment& line, const Cadence& blocks, double stream_bytes_per_s);
 
   // Parity and repair, as a share of a stream with so many riders.
   double share(std::size_t riders);

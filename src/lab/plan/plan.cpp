@@ -83,7 +83,7 @@ Audience audience_of(const Scenario& scenario) {
   std::vector<Title> catalog = media::GeneratedCatalog(scenario.catalog).titles();
   for (std::size_t rank = 0; scenario.replay && rank < catalog.size(); ++rank) {
     Timeline& timeline = catalog[rank].timeline;
-    timeline.frames = timeline.frame_at(scenario.replay->films[rank].length);
+    timeline.extent.end = timeline.frame_at(scenario.replay->films[rank].length);
   }
   return {scenario, std::move(catalog)};
 }

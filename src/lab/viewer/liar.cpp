@@ -44,8 +44,8 @@ void Liar::falsify(wire::Want& want) {
   }
   if (kind_ == Misconduct::Kind::kFalsePositions) {
     wire::Command& command = *want.mutable_current();
-    command.set_frame(static_cast<FrameIndex>(random_.below(film_.frames)));
-    command.set_in_hand_until(film_.block_of(command.frame()));
+    command.set_frame(static_cast<FrameIndex>(random_.below(film_->extent.end)));
+    command.set_in_hand_until(film_->block_of(command.frame()));
     command.clear_kept();
   }
 }
@@ -55,7 +55,7 @@ wire::FromBox Liar::greedy_fetch(const wire::Want& want) const {
   wire::FromBox message;
   message.mutable_fetch()->set_session(want.session());
   wire::Hole& hole = *message.mutable_fetch()->add_holes();
-  hole.set_block(film_.block_of(want.current().frame()) + kBlocksAhead);
+  hole.set_block(film_->block_of(want.current().frame()) + kBlocksAhead);
   hole.mutable_packets()->Resize(kRepeatsInAFetch, 0);
   return message;
 }

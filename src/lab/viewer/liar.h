@@ -13,7 +13,7 @@ namespace kvod::lab {
 class Liar {
  public:
   Liar(Misconduct::Kind kind, const Key& token_signature, const Timeline& film, Random random)
-      : kind_(kind), key_(token_signature), film_(film), random_(random) {}
+      : kind_(kind), key_(token_signature), film_(&film), random_(random) {}
 
   // Sends something in place of the box's datagram.
   void send(wire::Network& network, Address node, ByteView datagram);
@@ -27,7 +27,7 @@ class Liar {
 
   Misconduct::Kind kind_;
   Key key_;
-  Timeline film_;
+  const Timeline* film_;
   Random random_;
   Address node_;  // that the box last spoke to
   auth::Envelope envelope_;

@@ -76,7 +76,7 @@ bool Recorder::inspect(const wire::BlockName& name, ByteView plaintext) {
   const FrameIndex count =
       name.track == wire::Track::kScan
           ? 1
-          : std::min<FrameIndex>(timeline.frames_per_block, timeline.frames - first);
+          : std::min<FrameIndex>(timeline.frames_per_block, timeline.extent.end - first);
   const std::optional<media::Frames> frames = media::Frames::parse(plaintext);
   if (name.title != title_.id || !frames || std::cmp_not_equal(frames->size(), count)) return false;
   for (FrameIndex index = 0; generated_ && index < count; ++index) {

@@ -50,7 +50,7 @@ void print_outcome(const ingest::Request& request, const ingest::Outcome& outcom
                 {"title", title.name},
                 {"film_id", title.film_id},
                 {"duration_s", title.timeline.length()},
-                {"frames", title.timeline.frames},
+                {"frames", title.timeline.extent.end},
                 {"audio_tracks", title.audio_tracks.size()},
                 {"languages", title.audio_tracks},
                 {"work", name_of(outcome.work)},
@@ -59,7 +59,7 @@ void print_outcome(const ingest::Request& request, const ingest::Outcome& outcom
                kOnOneLine);
   } else {
     fmt::print("{}: {:.1f} s, {} frames, audio tracks: {}; {}{}\n", title.name,
-               title.timeline.length(), title.timeline.frames, title.audio_tracks.size(),
+               title.timeline.length(), title.timeline.extent.end, title.audio_tracks.size(),
                name_of(outcome.work), request.destination ? "" : " and discarded");
     if (!outcome.why_transcoded.empty()) {
       fmt::print("{}: transcoded because {}\n", title.name, outcome.why_transcoded);

@@ -116,7 +116,7 @@ void print_titles_json(const std::vector<Title>& titles, const CopyReports& repo
                     {"aliases", title.aliases},
                     {"state", state_of(title, copies)},
                     {"duration_s", title.timeline.length()},
-                    {"frames", title.timeline.frames},
+                    {"frames", title.timeline.extent.end},
                     {"fps", fps_of(title)},
                     {"audio_tracks", title.audio_tracks},
                     {"audio", describe_audio(title)},

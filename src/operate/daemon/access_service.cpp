@@ -234,10 +234,10 @@ class AccessService final : public Service {
  private:
   Json describe(const access::SessionView& session) const {
     const sharing::ViewerView& viewer = session.viewer;
-    const Timeline& timeline = session.timeline;
-    const auto start_of = [&](BlockIndex block) { return timeline.start_of(block); };
+    const Cadence& cadence = session.cadence;
+    const auto start_of = [&](BlockIndex block) { return cadence.start_of(block); };
     const BlockIndex hole =
-        viewer.sent.first_absent(timeline.block_of(timeline.frame_at(viewer.position)));
+        viewer.sent.first_absent(cadence.block_of(cadence.frame_at(viewer.position)));
     const BlockRange ahead = (viewer.sent & BlockRange{hole, kLastBlock}).hull();
     return {{"subscriber", session.subscriber},
             {"screen", session.screen},

@@ -173,7 +173,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     if (!viewer) return std::nullopt;
     return SessionView{session->caller.claim.subscriber,
                        session->caller.address,
-                       session->timeline,
+                       session->cadence,
                        *viewer,
                        session->caller.claim.screen(),
                        policy_.feed_of(session->viewer),

@@ -74,7 +74,7 @@ struct Status {
 struct SessionView {
   SubscriberId subscriber{};
   Address box;
-  Timeline timeline;
+  Cadence cadence;
   sharing::ViewerView viewer;
   std::uint8_t screen = 0;
   sharing::FeedView feed;

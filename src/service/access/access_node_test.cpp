@@ -117,7 +117,7 @@ TEST_F(Node, FetchesOnlyWhatTheViewerHasBeenSent) {
 
 TEST(Session, LaterHolesCannotUseUpTheAllowanceForTheNextOne) {
   Session session;
-  session.timeline = kTimeline;
+  session.cadence = kTimeline.cadence();
   const Time now{100s};
   wire::Hole hole;
   hole.set_block(10);

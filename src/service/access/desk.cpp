@@ -45,7 +45,7 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     description.set_date_ms(boxes_.date(now).time_since_epoch().count());
     description.set_id(raw(title->id));
     description.set_retired(title->retired);
-    description.set_frames(title->timeline.frames);
+    description.set_frames(title->timeline.extent.end);
     description.set_frames_per_block(title->timeline.frames_per_block);
     description.set_rate_num(title->timeline.rate_num);
     description.set_rate_den(title->timeline.rate_den);
@@ -160,7 +160,7 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request,
   const Title* title = find_title(request.title());
   if (title == nullptr || !attends(now, caller)) return;
   const bool removes = request.bookmark() && request.removes();
-  if (request.frame() < 0 || (request.frame() > title->timeline.frames && !removes)) {
+  if (request.frame() < 0 || (request.frame() > title->timeline.extent.end && !removes)) {
     ++counters_["box_message_malformed"];
     return;
   }

@@ -29,16 +29,16 @@ constexpr Duration kGuestSilence = 4500ms;  // a box checks in every 2 s
 constexpr std::chrono::days kWorstClock{1};
 constexpr Duration kAnswerAgain = 500ms;
 
-std::chrono::milliseconds length_of(FrameIndex frames, const Timeline& timeline) {
+std::chrono::milliseconds length_of(FrameIndex frames, const Cadence& cadence) {
   return std::chrono::round<std::chrono::milliseconds>(
-      std::chrono::duration<Seconds>(timeline.time_of(frames)));
+      std::chrono::duration<Seconds>(cadence.time_of(frames)));
 }
 
 void count_sent(store::SessionReport& report, Duration sent) {
   report.sent_by_stay[report.presence.arrived] = floor<std::chrono::milliseconds>(sent);
 }
 
-void take_figures(store::SessionReport& report, store::Date date, const Timeline& timeline,
+void take_figures(store::SessionReport& report, store::Date date, const Cadence& cadence,
                   const wire::Tally& tally, const wire::Harm& harm) {
   store::SessionReport news{
       .name = report.name, .screen = report.screen, .screens = report.screens};
@@ -49,13 +49,13 @@ void take_figures(store::SessionReport& report, store::Date date, const Timeline
     const auto most = static_cast<std::uint64_t>(std::max(0ms, news.age + kWorstClock).count());
     news.age = std::chrono::milliseconds(std::min(tally.age_ms(), most));
   }
-  news.received = length_of(tally.frames_played(), timeline);
+  news.received = length_of(tally.frames_played(), cadence);
   if (!tally.has_player()) {
     news.watched = news.received;
     news.stalls = harm.stalls();
   }
   const wire::PlayerTally& player = tally.player();
-  if (player.has_frames_watched()) news.watched = length_of(player.frames_watched(), timeline);
+  if (player.has_frames_watched()) news.watched = length_of(player.frames_watched(), cadence);
   if (player.has_stalls()) news.stalls = player.stalls();
   news.gap_frames = harm.gap_frames();
   report.merge(news);
@@ -83,7 +83,7 @@ void Reporter::follow(Time now, Session& session, const wire::Want& want) const 
   if (!want.on_trial()) session.on_trial_until = {};
   session.on_trial_until = std::min(session.on_trial_until, now + kLongestTrial);
   report.screens = session.caller.claim.screens();
-  take_figures(report, boxes_.date(now), session.timeline, want.tally(), want.harm());
+  take_figures(report, boxes_.date(now), session.cadence, want.tally(), want.harm());
   session.meter.hear(now, boxes_.date(boxes_.arrival(now)), want);
   report.presence.play = session.meter.play();
   count_sent(report, session.meter.sent(now));
@@ -130,9 +130,9 @@ void Reporter::finish(Time now, const Session& session,
   enqueue(report, stopped || long_silent ? now : now + kTimeToTurnUp);
 }
 
-void Reporter::stand_in(Time now, store::SessionReport report, const Timeline& timeline,
+void Reporter::stand_in(Time now, store::SessionReport report, const Cadence& cadence,
                         const wire::Want& want) {
-  take_figures(report, boxes_.date(now), timeline, want.tally(), want.harm());
+  take_figures(report, boxes_.date(now), cadence, want.tally(), want.harm());
   const auto [found, is_new] = guests_.try_emplace(report.name);
   Guest& guest = found->second;
   const bool due = is_new || now >= guest.report_at || report.moves > guest.report.moves;

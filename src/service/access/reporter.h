@@ -28,7 +28,7 @@ class Reporter {
   // With no `stopped_by`, the box has gone, and it is not known here whether for good.
   void finish(Time now, const Session& session, std::optional<wire::RefusalCode> stopped_by);
   // For a session whose own node cannot reach the store.
-  void stand_in(Time now, store::SessionReport report, const Timeline& timeline,
+  void stand_in(Time now, store::SessionReport report, const Cadence& cadence,
                 const wire::Want& want);
   // The box's own last word, which it repeats until the store has it.
   void pass_on(Time now, const auth::Claim& claim, const Title& title, const auth::Grant& grant,

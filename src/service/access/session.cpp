@@ -14,7 +14,7 @@ constexpr std::uint64_t kMostHarm = 600;
 
 bool is_valid(const wire::Command& command, const Timeline& timeline) {
   return command.number() > 0 && wire::Mode_IsValid(command.mode()) && command.frame() >= 0 &&
-         command.frame() <= timeline.frames;
+         command.frame() <= timeline.extent.end;
 }
 
 }  // namespace
@@ -103,7 +103,7 @@ bool is_valid(const wire::Want& want, const Timeline& timeline) {
 
 sharing::Command to_command(const wire::Command& command, const Timeline& timeline,
                             Seconds box_buffer) {
-  const FrameIndex frame = std::min(command.frame(), timeline.frames - 1);
+  const FrameIndex frame = std::min(command.frame(), timeline.extent.last());
   const Seconds position = timeline.time_of(frame);
   const BlockIndex first = timeline.block_of(frame);
   const auto within = [&](BlockIndex block, Seconds limit) {
@@ -140,7 +140,7 @@ bool may_fetch(const sharing::ViewerView& viewer, const Timeline& timeline,
 bool may_miss(Time now, const Session& session, Seconds position, const wire::Hole& hole) {
   constexpr Seconds kPressing = 1;
   const bool pressing =
-      hole.scan() || session.timeline.start_of(hole.block()) <= position + kPressing;
+      hole.scan() || session.cadence.start_of(hole.block()) <= position + kPressing;
   return session.misses.open_at() <= now - to_duration(pressing ? 0 : kPressing);
 }
 

@@ -69,7 +69,7 @@ struct Session : transport::Appointment {
   std::uint64_t id = 0;  // the box's own name for it
   auth::Caller caller;
   TitleId title{};
-  Timeline timeline;
+  Cadence cadence;
   BoxTraits traits;
   Time heard;
 

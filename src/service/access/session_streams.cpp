@@ -33,11 +33,13 @@ void SessionStreams::add(const Session& session, const transport::LossRecord& lo
 void SessionStreams::open(Time now, const Session& session, const Title& title,
                           const wire::Command& command) {
   policy_.open(now, session.viewer, title, session.standing, box_of(session),
-               to_command(command, session.timeline, session.traits.memory));
+               to_command(command, title.timeline, session.traits.memory));
 }
 
 void SessionStreams::control(Time now, const Session& session, const wire::Want& want) {
-  sharing::Command command = to_command(latest_of(want), session.timeline, session.traits.memory);
+  const Timeline* timeline = policy_.timeline_of(session.viewer);
+  if (timeline == nullptr) return;
+  sharing::Command command = to_command(latest_of(want), *timeline, session.traits.memory);
   command.renews = !want.has_next();
   command.ends_outage = want.interrupted();
   command.waited = std::chrono::milliseconds(want.waited_ms());
@@ -62,7 +64,7 @@ bool SessionStreams::places_picture(Time now, const Session& session,
   if (session.granted == 0 || current.number() < session.granted) return false;
   if (current.number() == session.granted) return true;
   const auto fed = current.mode() == wire::PLAY ? policy_.view(session.viewer, now) : std::nullopt;
-  return fed && std::abs(session.timeline.time_of(current.frame()) - fed->position) < kMostStalled;
+  return fed && std::abs(session.cadence.time_of(current.frame()) - fed->position) < kMostStalled;
 }
 
 void SessionStreams::share_line(Time now, const Session& session) {

@@ -145,7 +145,7 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.id = want.session();
   session.caller = caller;
   session.title = title.id;
-  session.timeline = title.timeline;
+  session.cadence = title.timeline.cadence();
   session.grant = accept.grant;
   session.signed_grant = boxes_.signer().sign(session.grant, screen);
   session.recalled = want.recalled();

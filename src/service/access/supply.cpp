@@ -39,10 +39,11 @@ void Supply::overdue(Time now, const wire::BlockName& name) {
 void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
   const auto viewer = policy_.view(session.viewer, now);
   if (!viewer || !session.admitted()) return;
+  const Timeline& timeline = *policy_.timeline_of(session.viewer);
   for (const wire::Hole& hole : fetch.holes() | std::views::take(kMaxHoles)) {
     const wire::BlockName name{session.title, hole.scan() ? wire::Track::kScan : wire::Track::kPlay,
                                hole.block()};
-    const bool allowed = may_fetch(*viewer, session.timeline, hole);
+    const bool allowed = may_fetch(*viewer, timeline, hole);
     if (allowed && hole.packets().empty()) {
       if (const Title* title = directory_.find(name.title)) buffer_.doubt(name, title->key);
     }
@@ -52,7 +53,7 @@ void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
     } else if (!is_on_flash(name) && may_miss(now, session, viewer->position, hole) &&
                fetcher_.fetch(now, name, policy_.feed_of(session.viewer).server)) {
       if (!hole.scan()) ++counters_["repairs_missed"];
-      session.misses.spend(now, hole.scan() ? kPictureCharge : session.timeline.block_length());
+      session.misses.spend(now, hole.scan() ? kPictureCharge : session.cadence.block_length());
     }
   }
 }

@@ -16,7 +16,7 @@
 namespace kvod::access::test {
 
 inline constexpr TitleId kFilm{7};
-inline constexpr Timeline kTimeline{.frames = 25 * 3600};
+inline constexpr Timeline kTimeline{.extent = {.end = 25 * 3600}};
 inline constexpr Address kNodeAddress{0x0A020001, 1};
 inline constexpr Address kBeaconGroup{0xEF010000, 1};
 inline constexpr double kBitrateKbps = 100;

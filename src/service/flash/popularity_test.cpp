@@ -17,7 +17,8 @@ TrackId scan(int title) { return {TitleId(title), Track::kScan}; }
 Directory catalog_of(int titles) {
   Directory directory;
   for (int id = 1; id <= titles; ++id) {
-    directory.put({.id = TitleId(id), .name = std::to_string(id), .timeline = {.frames = 2500}});
+    directory.put(
+        {.id = TitleId(id), .name = std::to_string(id), .timeline = {.extent = {.end = 2500}}});
   }
   return directory;
 }

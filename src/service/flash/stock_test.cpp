@@ -19,7 +19,8 @@ class StockTest : public testing::Test, sharing::Streams, sharing::AccessEffects
  protected:
   StockTest() {
     for (int id = 1; id <= 200; ++id) {
-      directory.put({.id = TitleId(id), .name = std::to_string(id), .timeline = {.frames = 3000}});
+      directory.put(
+          {.id = TitleId(id), .name = std::to_string(id), .timeline = {.extent = {.end = 3000}}});
     }
   }
 

@@ -35,7 +35,7 @@ void AccessPolicy::follow_waiting(ViewerId id, std::uint32_t command, FrameIndex
   Viewer* viewer = state_->find(id);
   if (viewer == nullptr || !viewer->request || viewer->request->command.number != command) return;
   const Timeline& timeline = viewer->film->timeline;
-  viewer->request->reached = timeline.time_of(std::min(frame, timeline.frames - 1));
+  viewer->request->reached = timeline.time_of(std::min(frame, timeline.extent.last()));
 }
 void AccessPolicy::describe(Time now, ViewerId id, const Box& box) {
   apply(now, id, [&](State& state, Viewer& viewer) { state.describe(now, viewer, box); });
@@ -163,6 +163,11 @@ std::optional<ViewerView> AccessPolicy::view(ViewerId id, Time now) const {
     view.fellow_riders = std::max<std::size_t>(view.fellow_riders, riders - 1);
   }
   return view;
+}
+
+const Timeline* AccessPolicy::timeline_of(ViewerId id) const {
+  const Viewer* viewer = state_->find(id);
+  return viewer == nullptr ? nullptr : &viewer->film->timeline;
 }
 
 // The nearest ahead of it.

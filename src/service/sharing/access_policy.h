@@ -168,6 +168,7 @@ class AccessPolicy {
   // When the plant's streams will next send each block, and at once for the `overdue`.
   std::vector<Reading> readings(TitleId title, BlockSet overdue, Time now) const;
   std::optional<ViewerView> view(ViewerId viewer, Time now) const;
+  const Timeline* timeline_of(ViewerId viewer) const;  // null if the viewer is not known
   FeedView feed_of(ViewerId viewer) const;
   bool crowded_out(ViewerId viewer) const;
   bool hears(AccessId peer, Time now) const;

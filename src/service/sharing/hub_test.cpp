@@ -206,7 +206,7 @@ TEST(DeadDrive, LeavesNoFilmThatTheNodeOnlyThinksItHolds) {
 }
 
 TEST(StreamLease, CountsForOneStreamHoweverFarAheadItsPiecesAre) {
-  const Timeline opera{.frames = 25 * 3 * 3600};
+  const Timeline opera{.extent = {.end = 25 * 3 * 3600}};
   const Time now(1h);
   capacity::Budget budget(from_streams(100), {});
   budget.advance(now);

@@ -13,7 +13,7 @@ namespace kvod::sharing::test {
 
 using namespace std::chrono_literals;
 
-inline const Title kFilm{.id = TitleId{1}, .timeline = {.frames = 25 * 900}};
+inline const Title kFilm{.id = TitleId{1}, .timeline = {.extent = {.end = 25 * 900}}};
 
 // Notes when each block falls due for each receiver, and how many streams are sending.
 class Record : public Streams {

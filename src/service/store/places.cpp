@@ -60,7 +60,7 @@ const SavedPlace* last_reached(const std::vector<SavedPlace>& slots, const Saved
 }  // namespace
 
 Place SavedPlace::in(const Title& edition) const {
-  const FrameIndex last = std::max<FrameIndex>(edition.timeline.frames - 1, 0);
+  const FrameIndex last = std::max<FrameIndex>(edition.timeline.extent.last(), 0);
   return {std::clamp<FrameIndex>(place.frame + edition.place_shift, 0, last), place.finished,
           place.evidence};
 }

@@ -53,7 +53,7 @@ Segments::Segments(const Timeline& timeline)
 
 SegmentIndex Segments::at(Seconds position) const {
   const FrameIndex frame = timeline_.frame_at(std::clamp(position, 0.0, timeline_.length()));
-  return of_block(timeline_.block_of(std::min(frame, timeline_.frames - 1)));
+  return of_block(timeline_.block_of(std::min(frame, timeline_.extent.last())));
 }
 
 BlockIndex Segments::first_block(SegmentIndex segment) const {

@@ -16,6 +16,7 @@ inline constexpr SegmentIndex kWholeTrack = -1;  // of subtitles, for a page's o
 // player would have nothing in reserve.
 class Segments {
  public:
+  // Keeps the reference.
   explicit Segments(const Timeline& timeline);
 
   SegmentIndex count() const { return of_block(timeline_.blocks() - 1) + 1; }
@@ -28,7 +29,7 @@ class Segments {
   Seconds start_of(SegmentIndex segment) const;
 
  private:
-  Timeline timeline_;
+  const Timeline& timeline_;
   BlockIndex blocks_each_;
 };
 

@@ -7,7 +7,7 @@ namespace {
 
 using ::testing::HasSubstr;
 
-const Title kTwoTracks{.timeline = {.frames = 60}, .audio_tracks = {"und", "fr\"\na"}};
+const Title kTwoTracks{.timeline = {.extent = {.end = 60}}, .audio_tracks = {"und", "fr\"\na"}};
 
 TEST(Playlist, ListsEveryFrameOnce) {
   EXPECT_EQ(media_playlist(kTwoTracks, 1, {1.5}),
@@ -25,7 +25,7 @@ TEST(Playlist, NamesALanguageAndKeepsItInsideItsQuotes) {
 }
 
 TEST(Playlist, OffersDolbySoundAsASecondVariantWithTheSameTracks) {
-  const Title title{.timeline = {.frames = 60},
+  const Title title{.timeline = {.extent = {.end = 60}},
                     .audio_tracks = {"ger", "ger", "ger"},
                     .audio_traits = {{AudioCodec::kEac3, 6}, {.role = AudioRole::kDescribed}, {}}};
   const std::string text = master_playlist(title, 6000, "v", {});
@@ -43,7 +43,7 @@ TEST(Playlist, OffersDolbySoundAsASecondVariantWithTheSameTracks) {
 }
 
 TEST(Playlist, GivesSubtitlesInSegmentsOfFourSeconds) {
-  const Title title{.timeline = {.frames = 120}, .subtitles = {{"eng"}, {"eng", true}}};
+  const Title title{.timeline = {.extent = {.end = 120}}, .subtitles = {{"eng"}, {"eng", true}}};
   EXPECT_THAT(
       master_playlist(title, 6000, "v", {}),
       HasSubstr(R"-("English (forced)",LANGUAGE="en",AUTOSELECT=YES,FORCED=YES,URI="v/text1.)-"));
@@ -66,7 +66,7 @@ TEST(Playlist, GivesSubtitlesInSegmentsOfFourSeconds) {
 }
 
 TEST(Playlist, DeclaresCaptionsAndNotTheirCopyAsSubtitles) {
-  const Title title{.timeline = {.frames = 60},
+  const Title title{.timeline = {.extent = {.end = 60}},
                     .subtitles = {{.caption_service = "CC3"}},
                     .captions = {.cea608 = 4, .cea708 = 1}};
   const std::string text = master_playlist(title, 6000, "v", {});
@@ -78,7 +78,7 @@ TEST(Playlist, DeclaresCaptionsAndNotTheirCopyAsSubtitles) {
 }
 
 TEST(Playlist, LetsNoPlayerTakeACommentaryUnasked) {
-  const Title title{.timeline = {.frames = 60},
+  const Title title{.timeline = {.extent = {.end = 60}},
                     .audio_tracks = {"fra", "eng"},
                     .audio_traits = {{}, {.role = AudioRole::kCommentary}},
                     .subtitles = {{.language = "eng", .commentary = true}}};

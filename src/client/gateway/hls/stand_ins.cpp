@@ -10,7 +10,7 @@ namespace {
 namespace ts = media::ts;
 
 FrameIndex frame_after(const Timeline& timeline, BlockIndex block) {
-  return std::min(timeline.first_frame(block + 1), timeline.frames);
+  return std::min(timeline.first_frame(block + 1), timeline.extent.end);
 }
 
 ts::SoundFormat format_of(const Title& title, std::size_t stream, const Encoding& encoding) {

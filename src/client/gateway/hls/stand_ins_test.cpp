@@ -8,7 +8,7 @@ namespace kvod::gateway::hls {
 namespace {
 
 TEST(StandIns, ASlateHasTheSizeAndTheAspectOfItsFilm) {
-  const Title title{TitleId{1}, "film", {.frames = 50, .frames_per_block = 5, .rate_num = 25}};
+  const Title title{TitleId{1}, "film", {{.frames_per_block = 5, .rate_num = 25}, {.end = 50}}};
   for (const playout::PictureShape& shape :
        {playout::PictureShape{1920, 1080, {1, 1}}, {720, 576, {64, 45}}, {32, 18, {1, 1}}}) {
     const Bytes film = slate_block(title, 0, {.shape = shape}, {});

@@ -41,7 +41,7 @@ void Steering::started_at(FrameIndex frame) {
 
 // If later film has not been coming, it is an outage, and the block will be asked for again.
 void Steering::passed_over(Time now, FrameIndex first, FrameIndex count) {
-  presented(std::min(first + count, timeline_.frames - 1));
+  presented(std::min(first + count, timeline_.extent.last()));
   const BlockIndex block = timeline_.block_of(first);
   const auto next = held_.upper_bound(block);
   const bool overtaken = next != held_.end() && follows_soon(next->first, block) &&

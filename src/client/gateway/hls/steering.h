@@ -11,6 +11,7 @@ namespace kvod::gateway::hls {
 // order the box simply plays, and so shares streams like any other.
 class Steering {
  public:
+  // Keeps the references.
   Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cache);
 
   // From the box.
@@ -43,7 +44,7 @@ class Steering {
   void set_paused(bool paused);
 
   TitleId title_;
-  Timeline timeline_;
+  const Timeline& timeline_;
   Deck& deck_;
   Cache& cache_;
 

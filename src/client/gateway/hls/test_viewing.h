@@ -16,7 +16,7 @@ using ::testing::HasSubstr;
 
 // Blocks of half a second, and so segments of one.
 inline const Title kFilm{
-    TitleId{1}, "film", {.frames = 6000, .frames_per_block = 5, .rate_num = 10}};
+    TitleId{1}, "film", {{.frames_per_block = 5, .rate_num = 10}, {.end = 6000}}};
 
 inline Bytes any_block() {
   media::ts::Muxer muxer({});

@@ -102,7 +102,7 @@ void Tracker::hear(Time now, const PageReport& report) {
 // CMCD rides on requests, and after the last segment there are none.
 void Tracker::is_there(Time now) {
   if (now + to_duration(PlayerSession::kLastMoments) < ends_at_) return;
-  name_estimate(timeline_.time_of(timeline_.frames - 1), true, now);
+  name_estimate(timeline_.time_of(timeline_.extent.last()), true, now);
 }
 
 void Tracker::name_estimate(Seconds place, bool finished, Time at) {

@@ -10,6 +10,7 @@ namespace kvod::gateway::hls {
 // the earliest place that its fetches allow.
 class Tracker {
  public:
+  // Keeps the references.
   Tracker(Time now, const Timeline& timeline, FrameIndex start, PlayerSession& session);
 
   void is_sent_to(Seconds start);  // by the master playlist
@@ -31,7 +32,7 @@ class Tracker {
   void begin(const Request& request);
   void name_estimate(Seconds place, bool finished, Time at);
 
-  Timeline timeline_;
+  const Timeline& timeline_;
   Segments segments_;
   PlayerSession& session_;
   PlayerBuffer buffer_;

@@ -130,7 +130,7 @@ void Viewing::open(Time now, const Request& request) {
 
 std::optional<FrameIndex> Viewing::frame_named_by(const Request& request) const {
   const Timeline& timeline = title_.timeline;
-  if (timeline.frames == 0) return std::nullopt;
+  if (timeline.extent.empty()) return std::nullopt;
   if (request.resource.kind == Kind::kSegment) {
     const Segments segments(timeline);
     return timeline.first_frame(
@@ -188,7 +188,7 @@ std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) {
 
 Answer Viewing::playlist(const Request& request) {
   const Timeline& timeline = title_.timeline;
-  const Seconds last = timeline.time_of(timeline.frames - 1);
+  const Seconds last = timeline.time_of(timeline.extent.last());
   const Start start{std::min(request.start.value_or(tracker_->picture()), last), request.trim};
   if (request.resource.kind == Kind::kSubtitlePlaylist) {
     return {.text = subtitle_playlist(title_, request.resource.rendition, start)};

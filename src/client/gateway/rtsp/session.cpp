@@ -87,7 +87,7 @@ Seconds Session::follow_seek(Seconds to) {
 
 FrameIndex Session::key_frame_before(FrameIndex frame) const {
   const Timeline& timeline = order_.title.timeline;
-  return timeline.first_frame(timeline.block_of(std::min(frame, timeline.frames - 1)));
+  return timeline.first_frame(timeline.block_of(std::min(frame, timeline.extent.last())));
 }
 
 void Session::pause() {
@@ -274,7 +274,7 @@ void Session::reach_end() {
   const Timeline& timeline = order_.title.timeline;
   const Seconds missed =
       timeline.length() - timeline.time_of(scale_ > 1 ? shown_ : receipts_.reached().value_or(0));
-  if (missed <= kLatestReceipt) name_place(timeline.frames - 1, true, io::Loop::now());
+  if (missed <= kLatestReceipt) name_place(timeline.extent.last(), true, io::Loop::now());
   session_.suspend();
 }
 

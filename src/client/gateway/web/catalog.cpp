@@ -72,7 +72,7 @@ nlohmann::json describe(const Title& title) {
   return {{"name", title.name},
           {"id", fmt::format("{:016x}", raw(title.id))},
           {"film", fmt::format("{:016x}", raw(title.viewings_id()))},
-          {"frames", title.timeline.frames},
+          {"frames", title.timeline.extent.end},
           {"length_s", title.timeline.length()},
           {"audio_tracks", title.audio_tracks},
           {"audio_described", described},

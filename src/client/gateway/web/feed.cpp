@@ -8,7 +8,7 @@ namespace kvod::gateway::web {
 
 namespace ts = media::ts;
 
-Feed::Feed(const Title& title) : timeline_(title.timeline) {
+Feed::Feed(const Title& title) : cadence_(title.timeline.cadence()) {
   for (std::size_t track = 0; track < title.audio_tracks.size(); ++track) {
     tracks_[title.aac_stream(track)] = track;
   }
@@ -25,7 +25,7 @@ std::vector<std::string> Feed::present(const box::FrameRun& run) {
   }
   std::vector<std::string> messages;
   if (run.first != follows_) {
-    const FrameIndex key = timeline_.first_frame(timeline_.block_of(run.first));
+    const FrameIndex key = cadence_.first_frame(cadence_.block_of(run.first));
     for (FrameIndex frame = key; frame < run.first; ++frame) {
       messages.push_back(message(frame, "hidden"));
     }
@@ -38,7 +38,7 @@ std::vector<std::string> Feed::present(const box::FrameRun& run) {
 }
 
 std::string Feed::message(FrameIndex index, std::string_view role) const {
-  const std::size_t place = index % timeline_.frames_per_block;
+  const std::size_t place = index % cadence_.frames_per_block;
   const ts::Frame& frame = frames_.at(place);
   std::string body(frame.picture.begin(), frame.picture.end());
   auto sounds = nlohmann::json::array();

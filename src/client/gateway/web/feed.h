@@ -22,7 +22,7 @@ class Feed {
  private:
   std::string message(FrameIndex index, std::string_view role) const;
 
-  Timeline timeline_;
+  Cadence cadence_;
   std::map<std::size_t, std::size_t> tracks_;  // of each AAC stream
   std::shared_ptr<const Bytes> block_;
   std::vector<media::ts::Frame> frames_;  // of that block

@@ -82,7 +82,7 @@ Changes list_changes(const Film& film, const Recipe& recipe) {
   Changes changes = film.changes;
   if (recipe.encoding) {
     list_formats(film, recipe.format, changes);
-    list_motion(film, recipe.timeline.frames, changes);
+    list_motion(film, recipe.timeline.extent.end, changes);
   } else if (film.tracks.picture[0]->pictures.retagged) {
     changes.emplace_back("wrote the container's shape and colour tags into the pictures");
   }

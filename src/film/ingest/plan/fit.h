@@ -31,7 +31,7 @@ inline constexpr Seconds kLargestLongBlock = 1.5;
 struct Limits {
   // Of the title that is replaced, whose viewers' positions are counted in its frames.
   struct Forerunner {
-    Timeline timeline;
+    Cadence cadence;
     bool same_master = false;
   };
 
@@ -51,13 +51,13 @@ class DoesNotFit : public Error {
 // Sees each block's plaintext sizes in turn, and throws DoesNotFit at the first that is too large.
 class RateCheck {
  public:
-  RateCheck(const Timeline& timeline, double stream_kbps);
+  RateCheck(const Cadence& cadence, double stream_kbps);
 
   void add(std::size_t play_bytes, std::size_t scan_bytes);
   double most_scan_bytes() const { return kLargestScanPicture * bytes_per_s_; }
 
  private:
-  Timeline timeline_;
+  Cadence cadence_;
   double bytes_per_s_;
   std::deque<std::size_t> window_;
 };

@@ -146,7 +146,7 @@ void require_plain_pictures(const Film& film) {
 Timeline divide_at_key_frames(const Film& film, Seconds longest_block) {
   constexpr double kNtscSlack = 1.0011;
   const std::vector<bool>& keys = film.tracks.picture[0]->pictures.keys;
-  Timeline timeline{std::ssize(keys), 1, film.rate.num, film.rate.den};
+  Timeline timeline{{1, film.rate.num, film.rate.den}, {.end = std::ssize(keys)}};
   for (; timeline.block_length() <= kLongestBlock * kNtscSlack; ++timeline.frames_per_block) {
     BlockIndex block = 0;
     while (block < timeline.blocks() && keys[timeline.first_frame(block)]) ++block;
@@ -198,7 +198,8 @@ Recipe copying(const Film& film, const Limits& limits) {
 Recipe transcoding(const Film& film, double stream_kbps, double share) {
   const double fps = av_q2d(film.rate);
   const int frames_per_block = static_cast<int>(fps * kUsualBlock);
-  const Timeline timeline{frames_of(film), frames_per_block, film.rate.num, film.rate.den};
+  const Timeline timeline{{frames_per_block, film.rate.num, film.rate.den},
+                          {.end = frames_of(film)}};
   const std::vector<Recipe::Sound> sound = plan_sound(film, stream_kbps, false);
   const double room = video_kbps(sound, fps, stream_kbps);
   if (room < kLeastVideoKbps) {

@@ -19,7 +19,8 @@ class Framer {
     std::optional<Sounds::Timed> coming;
   };
 
-  Timeline timeline_;  // so far
+  Cadence cadence_;
+  FrameIndex frames_ = 0;  // so far
   std::unique_ptr<Pictures> pictures_;
   std::vector<AudioTrack> tracks_;
 };

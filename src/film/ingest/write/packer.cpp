@@ -28,7 +28,7 @@ void Packer::finish() {
   if (block_.empty()) throw DoesNotFit("none of its pictures could be decoded");
   close_block();
   Timeline timeline = recipe_.timeline;
-  timeline.frames = wrapper_.frames();
+  timeline.extent.end = wrapper_.frames();
   writer_.finish(timeline);
 }
 

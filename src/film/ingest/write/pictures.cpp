@@ -137,7 +137,7 @@ class EncodedPictures : public Pictures {
   static constexpr double kSlack = 0.6;
 
   const AVFrame* next_frame() {
-    if (number_ == timeline_.frames) return nullptr;
+    if (number_ == timeline_.extent.end) return nullptr;
     const auto is_due = [this](double slack) {
       return coming_ && seconds(coming_->pts, kMicroseconds) * av_q2d(encoder_->framerate) <
                             static_cast<double>(number_) + slack;
@@ -157,7 +157,7 @@ class EncodedPictures : public Pictures {
     return sent_.get();
   }
 
-  Timeline timeline_;
+  const Timeline& timeline_;
   std::span<const Gap> gaps_;  // that are not yet past
   av::Owned<AVFrame> slate_;
   Captions captions_;

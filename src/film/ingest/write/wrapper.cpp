@@ -7,10 +7,10 @@ namespace kvod::ingest {
 namespace ts = media::ts;
 
 Wrapper::Wrapped Wrapper::wrap(const ts::Frame& frame) {
-  const FrameIndex key_frame = timeline_.first_frame(timeline_.block_of(frames_));
-  const ts::Ticks time = ts::to_ticks(timeline_.time_of(frames_++));
+  const FrameIndex key_frame = cadence_.first_frame(cadence_.block_of(frames_));
+  const ts::Ticks time = ts::to_ticks(cadence_.time_of(frames_++));
   const ts::Ticks shown =
-      ts::to_ticks(timeline_.time_of(key_frame + static_cast<FrameIndex>(frame.shown_as)));
+      ts::to_ticks(cadence_.time_of(key_frame + static_cast<FrameIndex>(frame.shown_as)));
   // Rounding may put the two a tick apart.
   const ts::Ticks decoded = time - frame.decoded_early;
   if (shown < decoded - 1) throw DoesNotFit("a picture is due before it is decoded");

@@ -12,14 +12,14 @@ class Wrapper {
     std::size_t picture_bytes = 0;  // with which they begin, tables included
   };
 
-  Wrapper(const Timeline& timeline, std::span<const media::ts::AudioStream> audio)
-      : timeline_(timeline), last_sound_(audio.size(), -1), muxer_(audio) {}
+  Wrapper(const Cadence& cadence, std::span<const media::ts::AudioStream> audio)
+      : cadence_(cadence), last_sound_(audio.size(), -1), muxer_(audio) {}
 
   Wrapped wrap(const media::ts::Frame& frame);
   FrameIndex frames() const { return frames_; }  // so far
 
  private:
-  Timeline timeline_;
+  Cadence cadence_;
   FrameIndex frames_ = 0;
   std::vector<media::ts::Ticks> last_sound_;  // of each stream
   media::ts::Muxer muxer_;

@@ -13,7 +13,7 @@ struct Course {
   StreamId stream{};
   TitleId title{};
   Track track = Track::kPlay;
-  Timeline timeline;
+  const Timeline& timeline;
   Rate rate;
   Phase phase;
   wire::Purpose purpose = wire::Purpose::kService;

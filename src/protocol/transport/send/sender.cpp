@@ -25,10 +25,10 @@ void Sender::remove_receiver(Time now, ReceiverId id) {
 
 void Sender::open(Time now, StreamId id, TitleId title, Track track, Phase phase) {
   const Title* known = directory_.find(title);
-  if (known == nullptr) return;
-  const Course course{id, title, track, known->timeline, known->rate, phase};
-  const auto [entry, is_new] = streams_.try_emplace(id, now, surroundings_, course);
-  if (is_new) by_title_[title].push_back(&entry->second);
+  if (known == nullptr || streams_.contains(id)) return;
+  Running& running = by_title_.try_emplace(title, Running{known->timeline}).first->second;
+  const Course course{id, title, track, running.timeline, known->rate, phase};
+  running.streams.push_back(&streams_.try_emplace(id, now, surroundings_, course).first->second);
 }
 
 void Sender::ride(Time now, StreamId id, sharing::RiderId rider, const BlockSet& blocks) {
@@ -189,9 +189,10 @@ void Sender::tick(Time now, Stream& stream) {
   }
   if (!stream.is_over()) return ticks_.set(stream, std::max(outcome.again, now + Duration(1)));
   const Course course = stream.course();
-  std::erase(by_title_[course.title], &stream);
-  if (by_title_[course.title].empty()) by_title_.erase(course.title);
+  Running& running = by_title_.at(course.title);
+  std::erase(running.streams, &stream);
   streams_.erase(course.stream);
+  if (running.streams.empty()) by_title_.erase(course.title);
 }
 
 Sender::Client* Sender::client_of(sharing::RiderId rider) {
@@ -228,7 +229,7 @@ std::vector<BlockRange> Sender::awaited(TitleId title, Track track) const {
   std::vector<BlockRange> ranges;
   const auto found = by_title_.find(title);
   if (found == by_title_.end()) return ranges;
-  for (const Stream* stream : found->second) {
+  for (const Stream* stream : found->second.streams) {
     if (stream->course().track == track) stream->list_awaited(ranges);
   }
   return ranges;

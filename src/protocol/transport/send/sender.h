@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <map>
@@ -77,6 +76,11 @@ class Sender final : public sharing::Streams {
 
     bool operator==(const Seat&) const = default;
   };
+  // A title's streams may outlast its entry in the catalog.
+  struct Running {
+    Timeline timeline;
+    std::vector<const Stream*> streams;
+  };
   struct Client {
     Client(const Hop& hop, ReceiverId id, Address address, Receiver::Version version)
         : receiver(hop, id, address, version) {}
@@ -110,9 +114,9 @@ class Sender final : public sharing::Streams {
   ByteCount lost_;
   bool congested_ = false;
   TimerWheel<Stream> ticks_;
+  absl::node_hash_map<TitleId, Running> by_title_;
   absl::node_hash_map<ReceiverId, Client> clients_;
   absl::node_hash_map<StreamId, Stream> streams_;  // nothing may depend on the order of these
-  absl::flat_hash_map<TitleId, std::vector<const Stream*>> by_title_;
 };
 
 }  // namespace kvod::transport

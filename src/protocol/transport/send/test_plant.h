@@ -30,7 +30,8 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
   Plant(double streams, ReceiverId box_count, double kbps = 600)
       : hop{Hop::Kind::kPlant, from_streams(streams), kbps, {kFirstGroup, 1000}},
         sender(hop, directory_, *this, *this, *this, counters) {
-    directory_.put({.id = kTitle, .name = "film", .timeline = {12 * FrameIndex{kBlocks}}});
+    directory_.put(
+        {.id = kTitle, .name = "film", .timeline = {.extent = {.end = 12 * FrameIndex{kBlocks}}}});
     for (ReceiverId box = 1; box <= box_count; ++box) sender.add_receiver(box, {box, 1}, 1);
   }
 

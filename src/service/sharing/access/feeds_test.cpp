@@ -39,7 +39,7 @@ class Ordering : public testing::Test, AccessEffects {
   Time now{1h};
   Servers servers{*this};
   Feeds feeds{servers, *this};
-  Film film{.id = TitleId{1}, .timeline = {.frames = 25 * 900}, .rate = kOneStream};
+  Film film{.id = TitleId{1}, .timeline = {.extent = {.end = 25 * 900}}, .rate = kOneStream};
   std::vector<int> asked;
 
  private:

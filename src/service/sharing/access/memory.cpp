@@ -14,7 +14,7 @@ double stream_ms_of(std::int64_t level) { return static_cast<double>(level) / kP
 
 }  // namespace
 
-void MemoryCalendar::book(Entry& entry, const Timeline& timeline, Rate rate,
+void MemoryCalendar::book(Entry& entry, const Cadence& cadence, Rate rate,
                           std::span<const Hold> holds, ByteCount fixed, Time now) {
   advance(now);
   enter(entry, -1);
@@ -25,11 +25,11 @@ void MemoryCalendar::book(Entry& entry, const Timeline& timeline, Rate rate,
   const std::int64_t last = (second_ + kSeconds - 1) * kMs;
   // The phase passes the blocks at normal speed, and adds them to the buffer or takes them away.
   const auto sweep = [&](BlockRange blocks, Phase phase, int slope) {
-    const std::int64_t length = ms_of(blocks.size() * timeline.block_length());
+    const std::int64_t length = ms_of(blocks.size() * cadence.block_length());
     if (phase == Phase::never()) return;
     const std::int64_t from = phase == Phase::already()
                                   ? first - length
-                                  : ms_of(timeline.start_of(blocks.from) - phase.offset());
+                                  : ms_of(cadence.start_of(blocks.from) - phase.offset());
     entry.level += slope * std::clamp<std::int64_t>(first - from, 0, length);
     if (from + length <= first || from >= last) return;
     entry.bends.push_back({std::max(from, first), slope});

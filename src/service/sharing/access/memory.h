@@ -37,7 +37,7 @@ class MemoryCalendar {
   };
 
   // Replaces what `entry` had booked with these holds, and `fixed` more.
-  void book(Entry& entry, const Timeline& timeline, Rate rate, std::span<const Hold> holds,
+  void book(Entry& entry, const Cadence& cadence, Rate rate, std::span<const Hold> holds,
             ByteCount fixed, Time now);
   void advance(Time now);
 

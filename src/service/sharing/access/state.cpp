@@ -175,8 +175,7 @@ void AccessPolicy::State::displace(Viewer& viewer, Time now, BlockIndex unsent_f
   const Mode mode = viewer.mode;
   starter_.stop(viewer, now);
   viewer.lacking.insert({unsent_from, film.timeline.blocks()});
-  const FrameIndex frame = std::clamp<FrameIndex>(film.timeline.frame_at(viewer.position(now)), 0,
-                                                  film.timeline.frames - 1);
+  const FrameIndex frame = film.timeline.extent.clamp(film.timeline.frame_at(viewer.position(now)));
   const BlockSet in_hand =
       BlockSet({film.timeline.block_of(frame), film.timeline.blocks()}) - viewer.lacking;
   Request request{.command = {viewer.command, mode, frame, in_hand},

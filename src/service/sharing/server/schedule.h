@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include "service/sharing/messages.h"
@@ -23,7 +22,7 @@ struct Stream {
   StreamId id{};
   TitleId title{};
   Track track = Track::kPlay;
-  Timeline timeline;
+  const Timeline& timeline;
   Rate rate;
   Phase phase;
   bool fills = false;
@@ -45,14 +44,16 @@ class Schedule {
     do {
       last_id_ = StreamId{raw(last_id_) + 1};
     } while (last_id_ == StreamId{} || streams_.contains(last_id_));
-    titles_[title.id].emplace(phase, last_id_);
-    return streams_[last_id_] = {last_id_, title.id, track, title.timeline, title.rate, phase};
+    Running& running = titles_.try_emplace(title.id, Running{title.timeline}).first->second;
+    running.streams.emplace(phase, last_id_);
+    Stream stream{last_id_, title.id, track, running.timeline, title.rate, phase};
+    return streams_.try_emplace(last_id_, std::move(stream)).first->second;
   }
 
   void close(const Stream& stream) {
     const auto title = titles_.find(stream.title);
-    title->second.erase({stream.phase, stream.id});
-    if (title->second.empty()) titles_.erase(title);
+    title->second.streams.erase({stream.phase, stream.id});
+    if (title->second.streams.empty()) titles_.erase(title);
     streams_.erase(StreamId{stream.id});
   }
 
@@ -66,8 +67,8 @@ class Schedule {
   void for_each(TitleId id, Phase least, Phase most, const Visit& visit) {
     const auto title = titles_.find(id);
     if (title == titles_.end()) return;
-    for (auto entry = title->second.lower_bound({least, StreamId{}});
-         entry != title->second.end() && entry->first <= most; ++entry) {
+    for (auto entry = title->second.streams.lower_bound({least, StreamId{}});
+         entry != title->second.streams.end() && entry->first <= most; ++entry) {
       visit(streams_.at(entry->second));
     }
   }
@@ -76,8 +77,14 @@ class Schedule {
   const auto& all() const { return streams_; }
 
  private:
+  // A title's streams may outlast its entry in the catalog.
+  struct Running {
+    Timeline timeline;
+    absl::btree_set<std::pair<Phase, StreamId>> streams;
+  };
+
   absl::node_hash_map<StreamId, Stream> streams_;
-  absl::flat_hash_map<TitleId, absl::btree_set<std::pair<Phase, StreamId>>> titles_;
+  absl::node_hash_map<TitleId, Running> titles_;
   StreamId last_id_{};
 };
 

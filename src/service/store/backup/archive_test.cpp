@@ -38,7 +38,7 @@ TEST(Sample, KeysAndValuesOfVersionOneStillOpen) {
   const std::map<TitleId, Title> titles = CatalogState::of_copy(entries).titles();
   const Title& title = titles.at(TitleId{0xABC});
   EXPECT_EQ(title.name, "Amélie");
-  EXPECT_EQ(title.timeline, (Timeline{180000, 12, 25, 1}));
+  EXPECT_EQ(title.timeline, (Timeline{{12, 25, 1}, {.end = 180000}}));
   EXPECT_EQ(title.key, (Key{1, 2, 3}));
   EXPECT_THAT(title.audio_tracks, ElementsAre("fra", "eng"));
   EXPECT_TRUE(titles.at(TitleId{0xDEF}).retired);

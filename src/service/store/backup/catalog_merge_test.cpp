@@ -11,7 +11,7 @@ namespace {
 using testing::ElementsAre;
 
 void add(CatalogState& state, Title title, Version version = 0) {
-  title.timeline.frames = 10;
+  title.timeline.extent.end = 10;
   title.film_id = title.name;
   Film film = Film::of(title);
   std::apply([&](auto&... part) { ((part.version = version), ...); }, Film::parts(film));

@@ -12,7 +12,7 @@ namespace {
 void write_edition(const Edition& edition, stored::Edition& out) {
   out.set_id(raw(edition.asset.id));
   out.set_key(edition.asset.key.data(), edition.asset.key.size());
-  out.set_frames(edition.timeline.frames);
+  out.set_frames(edition.timeline.extent.end);
   out.set_frames_per_block(edition.timeline.frames_per_block);
   out.set_rate_num(edition.timeline.rate_num);
   out.set_rate_den(edition.timeline.rate_den);
@@ -78,15 +78,16 @@ Delivered read_delivered(const stored::Film::Delivered& in) {
 }  // namespace
 
 Edition read_edition(const stored::Edition& in) {
-  Edition edition{.asset = {TitleId{in.id()}},
-                  .timeline = {in.frames(), in.frames_per_block(), in.rate_num(), in.rate_den()},
-                  .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
-                  .captions = {in.cea608(), in.cea708()},
-                  .place_shift = in.place_shift(),
-                  .master = in.master(),
-                  .ingest_revision = in.ingest_revision(),
-                  .replaced_at = in.replaced_at(),
-                  .rolled_back = in.rolled_back()};
+  Edition edition{
+      .asset = {TitleId{in.id()}},
+      .timeline = {{in.frames_per_block(), in.rate_num(), in.rate_den()}, {.end = in.frames()}},
+      .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
+      .captions = {in.cea608(), in.cea708()},
+      .place_shift = in.place_shift(),
+      .master = in.master(),
+      .ingest_revision = in.ingest_revision(),
+      .replaced_at = in.replaced_at(),
+      .rolled_back = in.rolled_back()};
   if (in.id() == 0 || in.key().size() != sizeof(Key) || !edition.timeline.is_sound()) {
     throw Error("a title lacks an id, a key, frames or a frame rate");
   }

@@ -15,7 +15,7 @@ constexpr TitleId kSecond{2};
 std::vector<Film> upgraded(std::vector<Title> titles) {
   Entries entries;
   for (Title& title : titles) {
-    title.timeline.frames = 10;
+    title.timeline.extent.end = 10;
     entries.insert(old_entry_of(title));
   }
   upgrade_titles(entries, TitleSource::kLiveStore, {});

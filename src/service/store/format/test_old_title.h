@@ -12,7 +12,7 @@ inline Entries::value_type old_entry_of(const Title& title, const std::string& m
   stored::Edition media;
   media.set_id(raw(title.id));
   media.set_key(title.key.data(), title.key.size());
-  media.set_frames(title.timeline.frames);
+  media.set_frames(title.timeline.extent.end);
   media.set_frames_per_block(title.timeline.frames_per_block);
   media.set_rate_num(title.timeline.rate_num);
   media.set_rate_den(title.timeline.rate_den);
