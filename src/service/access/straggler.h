@@ -14,15 +14,20 @@ class Straggler {
   void review(Time now, Duration lateness, bool alone) {
     const bool straggles = alone && lateness >= transport::Link::kTimeout;
     since_ = straggles ? std::min(since_, now) : kNever;
+    if (since_ <= now - kTimeToHearOthers) aside_until_ = now + kTimeToLeave;
   }
 
-  bool stands_aside(Time now) const { return since_ <= now - kTimeToHearOthers; }
+  bool stands_aside(Time now) const { return now < aside_until_; }
 
  private:
   // If all were held up together, they have said so by then.
   static constexpr Duration kTimeToHearOthers = 2 * transport::Link::kTimeout;
+  // The first boxes to leave make this node punctual and its peers busy. The others must still go,
+  // since their film is already overdue.
+  static constexpr Duration kTimeToLeave = std::chrono::seconds(1);
 
   Time since_ = kNever;
+  Time aside_until_{};
 };
 
 }  // namespace kvod::access

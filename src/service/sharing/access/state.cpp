@@ -122,7 +122,7 @@ void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
   viewer.may_gain = may_gain - std::max(0.0, gain);
   starter_.set_course(viewer, Mode::kPlay, viewer.picture + gain, now);
   plant_.transport().show(rider_of(viewer.id), viewer.picture);
-  may_share_better(*viewer.film, now, regroup_after(*viewer.film));
+  changed(*viewer.film, now);  // a box that has fallen behind cannot hold its stream's film
 }
 
 void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
