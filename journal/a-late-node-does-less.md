@@ -1,0 +1,56 @@
+# A late node does less
+
+## The problem
+
+With 6,000 viewers, stopping every process for 1 s left f88545f down for good. Lateness was taken for failure, and each cure for a failure costs time:
+resends, links that fall, unicast copies for multicast that seems lost, and flights to peers that are as late.
+
+The rule is that a late node does less for each viewer than a punctual one. [The manual](../docs/failures.md#late-or-dead) has its parts. aebffeea is the first version.
+
+## What the first version missed
+
+It passed a stop of 600 viewers. At full load it still fed on itself, in two more ways, and it had broken one thing.
+
+| Fault | How we knew | Cure |
+|---|---|---|
+| Multicast was still taken for lost, and the servers' film doubled | 56 such verdicts in one run, on a sound network | A beacon is missed only once the node has joined its group and caught up with its sockets |
+| Frames lay unread while timers were punctual. Peers resent them, and reset links as stuck | 3 of 126 seeds of [the overload swarm](a-simulator-with-processors.md) never settled | The time that a frame lies unread counts as lateness |
+| Boxes stayed on one slow node among idle peers until they had gaps | Simulated, with the rules switched on and off | A node that is late by itself stands aside |
+
+Our wrong guess, both times, was that a node's timers show how late it is. The third fault showed that the old design had moved those boxes by accident: the slow node's links fell.
+
+## Run
+
+`bench/friday KVOD rush --viewers 16000 --over 35 --stop 1 --stop 5`, on 12 cores of a busy machine, which were nine tenths full. Once each.
+The second row has the first two cures, and also a loop that gives waiting sockets more time. Those three were not run apart.
+
+| | Viewers | Gap frames in the 15 s after 1 s; in the next 10 s | The same after 5 s | Multicast taken for lost |
+|---|---|---|---|---|
+| First version | 13,300 | 1,481,821; 117,177 | 52,383; 636,297 | 56 times |
+| Cured | 14,500 to 16,000 | 1,250; 0 | 1,981; 55 | Never |
+
+After the stop of 5 s there was no gap from 15 to 22 s later. Then every role slowed at once, and gaps were rising when the run ended. The cause was not traced.
+
+`bench/friday KVOD ramp` on those cores refused the excess and held 17,010 viewers, with 38 gap frames and no interruption. It used 11.3 cores, 3.1 of them for boxes. The aim was 22,000.
+
+## Simulated: each cure's own gain
+
+Gap frames. Each row adds to the one above. A star marks a run that never settled.
+
+| | Seed 24 | Seed 26 | Seed 54 |
+|---|---|---|---|
+| With the rule for multicast | 16,999* | 51,969* | 76,477* |
+| Unread frames count as lateness | 4,195 | 6,292 | 32,849 |
+
+Links fell 33 to 55 times in the first row, and never in the second.
+
+One of three access nodes, which are 39% busy, is slowed for good:
+
+| Its speed | 0.02 | 0.1 | 0.2 | 0.3 |
+|---|---|---|---|---|
+| The first version's rules switched off | 0 | 0 | 0 | 0 |
+| Patient links | not run | 19,548 | not run | not run |
+| It stands aside when its lateness is 0.3 s | 56 | 0 | 4,135 | 6,870 |
+| And when its film is 0.3 s behind | 0 | 0 | 0 | 0 |
+
+The parts of the first version were not measured one by one. Standing aside has not been run on real processes at full load.
