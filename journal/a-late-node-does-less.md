@@ -29,7 +29,7 @@ The second row has the first two cures, and also a loop that gives waiting socke
 | First version | 13,300 | 1,481,821; 117,177 | 52,383; 636,297 | 56 times |
 | Cured | 14,500 to 16,000 | 1,250; 0 | 1,981; 55 | Never |
 
-After the stop of 5 s there was no gap from 15 to 22 s later. Then every role slowed at once, and gaps were rising when the run ended. The cause was not traced.
+After the stop of 5 s there was no gap from 15 to 22 s later. Then every role slowed at once, and gaps were rising when the run ended. The cause was not traced, but the whole test suite shared the machine then.
 
 `bench/friday KVOD ramp` on those cores refused the excess and held 17,010 viewers, with 38 gap frames and no interruption. It used 11.3 cores, 3.1 of them for boxes. The aim was 22,000.
 
@@ -54,3 +54,12 @@ One of three access nodes, which are 39% busy, is slowed for good:
 | And when its film is 0.3 s behind | 0 | 0 | 0 | 0 |
 
 The parts of the first version were not measured one by one. Standing aside has not been run on real processes at full load.
+
+## Two cures that went too far
+
+| Fault, simulated | Cure | Its own gain |
+|---|---|---|
+| At speed 0.2, a slow node took itself back when 96 of its 120 boxes had left. The peers were busy with those, and put the rest off | It stands aside for at least a second | 267 gap frames became 0 |
+| A busy node put off regrouping a box that had stalled. Five seconds after one guest had got its film, it had gaps again | Only better sharing waits. A box that has fallen behind is regrouped at once | The last gap comes under 15 s after the failure, for 15.07. That margin is thin, and may be chance |
+
+Seven kept evenings of the swarm, and twelve seeds of one scenario, no longer show their open bugs. Five of that scenario's next 24 seeds do, so we count none of them as cured.

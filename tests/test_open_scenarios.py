@@ -1,4 +1,7 @@
-"""Scenarios and evenings of the swarm, each of which shows a bug that is still there."""
+"""Scenarios and evenings of the swarm, each of which shows a bug that is still there.
+
+A seed with no mark once showed its bug, and must go on passing. That alone proves no cure.
+"""
 
 import re
 
@@ -48,15 +51,17 @@ def test_nobody_sees_a_node_die_as_boxes_start(tmp_path):
         assert report(tmp_path)["stalls"] == 0
 
 
-@open_bug("a box starts on a node whose link is narrow")
-@pytest.mark.parametrize("seed", [850991, 870102])
+@pytest.mark.parametrize("seed", [
+    pytest.param(850991, marks=open_bug("a box starts on a node whose link is narrow")), 870102])
 def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})
 
 
-@open_bug("the link's trials can fail by chance")
-def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path):
-    scenario(tmp_path, "lone-node-heals-late", range(1, 13), {"isolation", "resume"})
+@pytest.mark.parametrize("seeds", [
+    range(1, 13),
+    pytest.param(range(13, 25), marks=open_bug("the link's trials can fail by chance"))])
+def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path, seeds):
+    scenario(tmp_path, "lone-node-heals-late", seeds, {"isolation", "resume"})
 
 
 @open_bug("each box of a crowd is sent its first film alone")
@@ -70,7 +75,6 @@ def test_a_full_lone_node_serves_a_scattered_crowd_soon_after_it_returns(tmp_pat
              {"isolation", "resume"})
 
 
-@open_bug("they wait in turn for the other servers' starts")
 def test_boxes_that_reboot_just_after_a_server_fails_resume_in_time(tmp_path):
     evening(tmp_path, 830150, {"resume"})
 
@@ -103,19 +107,18 @@ def test_a_cold_start_with_tiny_buffers_keeps_its_promises(tmp_path):
     evening(tmp_path, 840030, {"isolation"})
 
 
-@open_bug("a full node has no spare for repair")
 def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
     evening(tmp_path, 880027, {"isolation"})
 
 
-@open_bug("small servers are full, or nearly")
 @pytest.mark.parametrize(("seed", "promises"), [
-    (870082, {"isolation", "resume"}), (880009, {"refusal"}), (880077, {"refusal"})])
+    (870082, {"isolation", "resume"}), (880009, {"refusal"}),
+    pytest.param(880077, {"refusal"}, marks=open_bug("small servers are full, or nearly"))])
 def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, seed, promises):
     evening(tmp_path, seed, promises)
 
 
-@open_bug("the causes have not been traced")
-@pytest.mark.parametrize("seed", [890009, 890132, 890280])
+@pytest.mark.parametrize("seed", [
+    890009, pytest.param(890132, marks=open_bug("the causes have not been traced")), 890280])
 def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})
