@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from datetime import datetime
+from pathlib import Path
 
 import pytest
 
@@ -41,6 +42,15 @@ def watch_with_a_reader_that_waits(cluster, subscriber, *flags):
     fcntl.fcntl(watch.stdout, fcntl.F_SETPIPE_SZ, 4096)
     await_event(watch, "paused")
     return watch
+
+
+def test_a_paused_viewer_stays_on_its_node(cluster):
+    watch = Watcher(cluster, 77, Path(os.devnull), "--start", 0)
+    time.sleep(1)
+    watch.press("pause", "paused")
+    time.sleep(6)
+    watch.quit()
+    assert [notice for notice in watch.notices if notice["event"] == "moved"] == []
 
 
 def test_film_that_the_reader_never_got_is_not_saved(cluster):

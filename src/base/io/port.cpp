@@ -16,11 +16,14 @@ void Port::drive(wire::Endpoint& endpoint) {
 void Port::drive_among_many(wire::Endpoint& endpoint) {
   state_->endpoint = &endpoint;
   state_->among_many = true;
-  refresh();
+  state_->called = Loop::now();
+  state_->refresh();
 }
 
+// Beacons that wait through an owner's call lose their times, which a box takes for a break.
 void Port::refresh() {
   state_->called = Loop::now();
+  state_->prompt_until = state_->called + std::chrono::seconds(1);
   state_->refresh();
 }
 
@@ -88,7 +91,8 @@ void Port::State::offer(Time now, const ParcelRef& parcel, std::optional<Address
 
 // Bringing thousands of boxes into the cache for every beacon was a third of their cost.
 void Port::State::offer_repeat(Time now, const ParcelRef& beacon, Address group) {
-  if (!among_many || repeats_.size() == kMostRepeats) return offer(now, beacon, group);
+  const bool may_wait = among_many && now >= prompt_until && repeats_.size() < kMostRepeats;
+  if (!may_wait) return offer(now, beacon, group);
   repeats_.push_back({std::min(beacon->arrived().value_or(now), now), beacon, group});
 }
 

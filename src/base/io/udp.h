@@ -101,7 +101,7 @@ class Port final : public wire::Network {
   // For thousands on one loop: reads the deadline only after the port's own calls to the endpoint,
   // and at `refresh`, which must follow any other call. It replaces an earlier endpoint. A beacon
   // that repeats the last one waits for the port's next call, and then comes with its true time, or
-  // with that of the last `refresh` if that is later.
+  // with that of the last `refresh` if that is later. For a second after a `refresh`, none waits.
   void drive_among_many(wire::Endpoint& endpoint);
   void refresh();
   // For endpoints that keep their film in one place. Of those in a group, only the one that has

@@ -92,6 +92,7 @@ class Port::State {
   bool among_many = false;
   bool shares_film = false;
   std::optional<Time> arrived;  // of the datagram in hand
+  Time prompt_until;            // until then no beacon waits, since the owner may call again
   Time called;                  // the endpoint's time must never go back from this
   absl::flat_hash_map<Address, std::uint32_t> groups;  // and the source of each
 
