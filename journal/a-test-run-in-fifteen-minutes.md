@@ -50,3 +50,25 @@ Each fix of a known fault was switched off in turn, by a variable of the environ
 Three could be undone unnoticed: stray beacons, the call that checks an asset, and a read-only disk. Following the manual's procedures to
 their last step found a real fault: a box on an old billing token kept its node from draining. Switching off the check for room made its
 test upload a sparse file the size of the disk, and fill it, so that test now limits the size of its files.
+
+## The second round, from 35 minutes
+
+By 3.0.0 a run took 2,099 s, about 25 minutes of it in timed tests, eight at once. These were run on 32 cores, once each, with some other work beside them. Both runs had failures.
+
+| | Builds, lint and untimed tests | Timed tests | All |
+|---|---|---|---|
+| No barriers, an empty cache, 28 timed tests at once | 572 s | 677 s | 1,249 s |
+| Shares by measured time, 20 at once, after a change to a header that nearly all files include | 539 s | 623 s | 1,162 s |
+
+- **We guessed that a timed test takes half a core**, as an idle cluster does. It takes one: etcd a third, and ingests and players the rest. With 28 at once the machine was 93% busy,
+  ingests timed out, and a crowd stalled. With 20 it is 70% busy, and no slower.
+- **Starting tests 0.2 s apart** was simpler than a lock around each cluster's start. It was not timed alone.
+- **CMake's precompiled headers hold the checkout's path**, so no other checkout found their objects in the cache. `scripts/precompile` writes a checksum that is the same everywhere.
+  clang-tidy goes through ccache as if it were a compiler.
+- **A namespace has no network**, so hls.js comes from npm's cache. Chromium there says that it is offline, and hls.js then retried nothing.
+- **New shares showed a hidden order:** a browser went on playing into the next test. Each test now leaves its page.
+
+The timed tests alone take over ten minutes, so twelve for a run after a small change is out of reach until clusters and ingests cost less.
+
+One failure that looked like chance was a bug. A paused `kvod watch` kept changing nodes, so a drain was let through. A repeated beacon waits for the port's next call, and is dated no earlier than
+the owner's last call. `kvod watch` had begun to call every 100 ms, so its box saw breaks in the beacon. No beacon now waits for a second after such a call.

@@ -83,9 +83,16 @@ def test_vlc_resumes_seeks_and_outlives_its_node(cluster):
 
 
 @pytest.fixture(scope="module")
-def hls_js(tmp_path_factory):
+def browser_with_hls_js(tmp_path_factory):
     with hls_js_in_chromium(tmp_path_factory.mktemp("npm")) as player:
         yield player
+
+
+@pytest.fixture
+def hls_js(browser_with_hls_js):
+    """The page is left afterwards, or its film would play on through the next test."""
+    yield browser_with_hls_js
+    browser_with_hls_js.driver.get("about:blank")
 
 
 def test_hls_js_resumes_seeks_and_outlives_its_node_and_the_gateway(cluster, hls_js):
