@@ -63,3 +63,19 @@ The parts of the first version were not measured one by one. Standing aside has 
 | A busy node put off regrouping a box that had stalled. Five seconds after one guest had got its film, it had gaps again | Only better sharing waits. A box that has fallen behind is regrouped at once | The last gap comes under 15 s after the failure, for 15.07. That margin is thin, and may be chance |
 
 Seven kept evenings of the swarm, and twelve seeds of one scenario, no longer show their open bugs. Five of that scenario's next 24 seeds do, so we count none of them as cured.
+
+## At full size it still feeds itself
+
+Run on 34d43c9d, which lacks the two cures above, on 32 cores with nothing else at work. Three times each.
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| `rush --over 200`: viewers, with no gap so far | 69,852 | 69,992 | 69,993 |
+| Refusals on the way | 26,409 (the host took processor time away) | 41 | 457 |
+| Frames presented, 15 to 25 s after a stop of 1 s | 43% | 51% | 64% |
+| Gap frames in the whole run, with a later stop of 5 s | 17.5 million | 18.6 million | 16.8 million |
+| `ramp` on 12 cores: viewers at the end | 28,210, collapsed | 39,180 | 38,868 |
+| Its gap frames | 12.1 million | 0 | 0 |
+
+No run showed a wrong frame or lost a save. In one run of 1de9a906, the stop of 1 s healed in 8 s, so one of the later changes may have done harm.
+The first suspect is standing aside: a node that is the last to catch up would send 4,375 boxes to peers that have only just done so. That has not been tested.
