@@ -33,6 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stint, kind, from, until, node, title, phase,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Evidence, verdict, suspicions, newcomers, faults,
                                                 nodes, nearly_full, viewers, last_frame_at,
                                                 readings, stints)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Departure, node, arrived, left)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, values)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Distribution, buckets, count, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
@@ -41,7 +42,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     server_streams, interaction_streams, plant_streams, plant_repair_streams, server_feedback,
     access_feedback, cpu_cores, synch_buffer_peak, merges, merges_failed, merge_s, moves,
     plant_joins, server_reserved, core_groups, core_joins, plant_groups_peak, flash_read_streams,
-    flash_written)
+    flash_written, departures)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, evidence, tally)
 
 Digest Digest::load(const std::filesystem::path& file) {

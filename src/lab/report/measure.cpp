@@ -87,9 +87,10 @@ void measure_nodes(const Session& session, Tally& tally) {
   if (!session.admitted) return;
   for (std::size_t next = 1; next < session.residences.size(); ++next) {
     const Residence& residence = session.residences[next];
-    if (tally.measures(residence.from) && residence.node != session.residences[next - 1].node) {
-      ++tally.moves;
-    }
+    const Residence& last = session.residences[next - 1];
+    if (residence.node == last.node) continue;
+    tally.departures.push_back({last.node, last.from, residence.from});
+    if (tally.measures(residence.from)) ++tally.moves;
   }
   if (!session.box) return;
   for (const Seconds t : session.box->joins) {

@@ -3,11 +3,26 @@
 #include <algorithm>
 #include <cmath>
 
+#include "lab/history/outage.h"
 #include "lab/report/highlights.h"
 #include "lab/report/html.h"
 #include "lab/report/report_json.h"
 
 namespace kvod::lab {
+namespace {
+
+// A node that is back has forgotten its sessions, so their boxes may still be leaving.
+constexpr Seconds kMovesAfterHealing = 5;
+
+// Under any other fault the node goes on serving, and its viewers need not move.
+bool stops_an_access_node(const history::Outage& outage) {
+  using enum FaultKind;
+  const auto is_its_kind = [&](FaultKind kind) { return outage.kind == name_of(kind); };
+  return outage.target.role == Role::kAccess && outage.cut_from != Role::kStore &&
+         std::ranges::any_of(std::array{kKill, kPause, kCut, kWipe}, is_its_kind);
+}
+
+}  // namespace
 
 // Minutes are those of server_streams_by_minute. Only whole measured ones count, if there are any.
 double Report::busiest_minute(const Series& series) const {
@@ -18,6 +33,22 @@ double Report::busiest_minute(const Series& series) const {
     busiest = std::max(busiest.value_or(0), series.mean(minute * kMinute, (minute + 1) * kMinute));
   }
   return busiest.value_or(mean(series));
+}
+
+Distribution Report::failover_ms() const {
+  std::vector<history::Outage> failures = history::outages_of(faults);
+  std::erase_if(failures, std::not_fn(stops_an_access_node));
+  Distribution ms;
+  for (const Departure& departure : tally.departures) {
+    const auto cause = std::ranges::find_if(failures, [&](const history::Outage& failure) {
+      return failure.target.index == departure.node && departure.arrived <= failure.from &&
+             failure.from <= departure.left && departure.left <= failure.until + kMovesAfterHealing;
+    });
+    if (cause != failures.end() && tally.measures(cause->from)) {
+      ms.add((departure.left - cause->from) * 1000);
+    }
+  }
+  return ms;
 }
 
 void write_report(const std::filesystem::path& dir, const Report& report) {

@@ -56,6 +56,8 @@ struct Report {
     return series.mean(facts.measure_from, facts.duration);
   }
   double busiest_minute(const Series& series) const;
+  // From each failure of an access node in the measured period, to each of its viewers' moves.
+  Distribution failover_ms() const;
 };
 
 // Writes DIR/report.json and DIR/report.html.

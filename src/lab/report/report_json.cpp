@@ -91,6 +91,7 @@ void add_playback(const Report& report, Json& json) {
   };
   json["start_ms"] = quantiles(tally.start_ms);
   json["control_ms"] = quantiles(tally.control_ms);
+  json["failover_ms"] = from_boxes(quantiles(report.failover_ms()));
   json["scan_fps_min"] = tally.scan_fps_min ? Json(rounded(*tally.scan_fps_min)) : Json();
   json["frames_presented"] = from_boxes(tally.frames_presented);
   json["gap_frames"] = from_boxes(tally.gap_frames);

@@ -136,6 +136,21 @@ TEST_F(Assessing, WorksOutEveryFigureOverTheMeasuredPeriod) {
   EXPECT_TRUE(json["server_feedback_per_s"].is_null());
 }
 
+TEST_F(Assessing, AFailoverLastsFromANodesFailureToTheFirstMoveOfEachOfItsViewers) {
+  Story(viewers, 3).open(0).play(100).note(Moved{1}).play(10).note(Moved{0}).play(1).close();
+  Story(viewers, 4).open(0).play(102).note(Moved{1}).play(1).close();
+  Story(viewers, 5).open(0).play(70).note(Moved{1}).play(31).note(Moved{2}).play(1).close();
+  const NodeName node{Role::kAccess, 0};
+  nodes.faults = {{69, false, "cut", node, Role::kStore},
+                  {80, true, "cut", node, Role::kStore},
+                  {99.5, false, "kill", node},
+                  {105, true, "kill", node}};
+  const nlohmann::ordered_json failover = report_json(whole())["failover_ms"];
+  EXPECT_EQ(failover["count"], 2);
+  EXPECT_NEAR(failover["p50"], 600, 110);
+  EXPECT_NEAR(failover["max"], 2600, 110);
+}
+
 TEST_F(Assessing, ADigestMadeBeforeTheFaultsAreKnownGivesTheSameReport) {
   Story(viewers, 3).open(0).play(10).stall(1).play(20).stall(1).play(1).close();
   nodes.faults.push_back({9, false, "kill", {Role::kAccess, 0}});

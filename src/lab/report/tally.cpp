@@ -50,6 +50,7 @@ void Tally::merge(const Tally& other) {
   for (std::size_t role = 0; role < cpu_cores.size(); ++role) {
     cpu_cores[role].merge(other.cpu_cores[role]);
   }
+  departures.insert(departures.end(), other.departures.begin(), other.departures.end());
   for (const auto& [node, joins] : other.plant_joins) plant_joins[node] += joins;
   plant_groups_peak = std::max(plant_groups_peak, other.plant_groups_peak);
   interrupted += other.interrupted;

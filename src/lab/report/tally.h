@@ -3,12 +3,20 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "lab/history/events.h"
 #include "lab/report/distribution.h"
 #include "lab/report/series.h"
 
 namespace kvod::lab {
+
+// A session's time on an access node, which ended with a move to another.
+struct Departure {
+  int node = 0;
+  Seconds arrived = 0;
+  Seconds left = 0;
+};
 
 // The raw figures of a run, or of some of its viewers and nodes; parts add up with merge(). Series
 // cover the whole run, and everything else only what began in the measured period. `run` and
@@ -29,6 +37,7 @@ struct Tally {
   Seconds interrupted = 0;          // summed over viewers
   std::uint64_t line_overruns = 0;  // over the whole run
   std::uint64_t moves = 0;
+  std::vector<Departure> departures;         // over the whole run; the faults are not known yet
   std::map<int, std::uint64_t> plant_joins;  // by boxes, of each access node's groups
 
   // Kept by add(Usage).
