@@ -126,6 +126,23 @@ def test_plan_simulate_and_run_agree_on_the_streams(tmp_path):
             assert plan[key] == pytest.approx(other[key], rel=0.05), (other["mode"], key)
 
 
+def test_boxes_that_check_only_headers_play_as_the_rest_and_the_report_counts_them(tmp_path):
+    kvod("run", SMALL, "--out", tmp_path, "--verify", "0.25")
+    verifies = {line["viewer"]: line.get("verifies", True) for line in history(tmp_path, "open")}
+    frames = collections.Counter()
+    for line in history(tmp_path, "frames"):
+        frames[verifies[line["viewer"]]] += line["count"]
+    assert frames[False] > 2 * frames[True] > 0
+    share = frames[True] / frames.total()
+    assert report(tmp_path)["verified_share"] == pytest.approx(share, abs=0.05)
+
+
+@pytest.mark.parametrize("share", ["1.5", "-0.1", "nan"])
+def test_a_share_to_verify_is_from_0_to_1(tmp_path, share):
+    said = kvod("run", SMALL, "--out", tmp_path, f"--verify={share}", expect=2).stderr
+    assert "--verify: the share must be from 0 to 1" in said
+
+
 def test_the_kernel_saw_the_server_streams_that_the_report_gives(tmp_path):
     packets = captured_run(tmp_path)
     streams = sum(packet["payload"] for packet in packets) / 8 / (200_000 / 8)

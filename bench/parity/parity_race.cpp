@@ -116,7 +116,8 @@ class Race {
   }
 
   void hear(std::size_t listener, const wire::Block& run, wire::PacketIndex slot) {
-    if (lines_[listener].next(1) == 0) copies_[listener].add(run.first() + slot, run.payload(slot));
+    if (lines_[listener].next(1) != 0) return;
+    copies_[listener].add(wire::Packets::read(run.datagram(slot)).value());
   }
 
   Way way_;

@@ -101,7 +101,8 @@ void Port::State::hand_over_repeats(Time now) {
     for (const wire::Arrival& arrival :
          admit({entered, beacon->from(), group, 1, beacon->bytes()})) {
       if (arrival.at > now) {
-        arriving_.add(arrival.at, {beacon->from(), beacon, {.mask = 1}, arrival.at});
+        arriving_.add(arrival.at,
+                      {.from = beacon->from(), .parcel = beacon, .arrived = arrival.at});
         continue;
       }
       called = std::max(called, arrival.at);
@@ -118,7 +119,7 @@ void Port::State::offer(Time now, const Haul& haul, std::optional<Address> group
   }
   for (const Haul::Run& run : haul.runs) {
     enter({now, haul.from, group, run.count, haul.block->shape().datagram(), true},
-          {haul.from, nullptr, {haul.block, run.first}});
+          {haul.from, nullptr, haul.block, run.first});
   }
 }
 
@@ -131,10 +132,10 @@ wire::Arrivals Port::State::admit(const wire::Inlet::Offer& offer) {
 // For the offer's datagrams, however many, from the delivery's first on.
 void Port::State::enter(wire::Inlet::Offer offer, Delivery delivery) {
   for (std::size_t left = offer.count; left > 0;
-       left -= offer.count, delivery.packets.first += offer.count) {
+       left -= offer.count, delivery.first += offer.count) {
     offer.count = std::min(wire::kMaxBatch, left);
     for (const wire::Arrival& arrival : admit(offer)) {
-      delivery.packets.mask = arrival.datagrams;
+      delivery.datagrams = arrival.datagrams;
       delivery.arrived = arrival.at;
       arriving_.add(arrival.at, delivery);
     }
@@ -147,14 +148,27 @@ void Port::State::deliver(Time now, const Delivery& delivery) {
   const Time stamp = delivery.parcel ? delivery.parcel->arrived().value_or(Time{}) : Time{};
   arrived = std::max(delivery.arrived, stamp);
   if (delivery.parcel) {
-    udp.delivery_arrived = delivery.parcel->arrived();
-    delivery.packets.for_each([&](std::size_t index) {
-      endpoint->receive(now, delivery.from, delivery.parcel->datagram(index));
-    });
+    deliver_parcel(now, delivery);
   } else {
-    endpoint->receive_placed(now, delivery.from, delivery.packets);
+    endpoint->receive_packets(
+        now, delivery.from,
+        wire::Packets::in_place(delivery.block, delivery.first, delivery.datagrams));
   }
   refresh();
+}
+
+void Port::State::deliver_parcel(Time now, const Delivery& delivery) {
+  const Parcel& parcel = *delivery.parcel;
+  udp.delivery_arrived = parcel.arrived();
+  for (wire::Mask left = delivery.datagrams; left != 0;) {
+    const int slot = std::countr_zero(left);
+    const std::size_t index = delivery.first + slot;
+    const auto packets = wire::Packets::read(parcel.datagrams().subspan(index * parcel.stride()),
+                                             parcel.stride(), left >> slot);
+    packets ? endpoint->receive_packets(now, delivery.from, *packets)
+            : endpoint->receive(now, delivery.from, parcel.datagram(index));
+    left &= ~((packets ? packets->mask : 1) << slot);
+  }
 }
 
 }  // namespace kvod::io

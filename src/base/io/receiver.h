@@ -36,6 +36,8 @@ class Parcel {
   std::optional<Time> arrived() const { return receipt_.arrived; }
   std::size_t bytes() const { return receipt_.bytes; }
   std::size_t count() const { return receipt_.count(); }
+  std::size_t stride() const { return receipt_.stride; }
+  ByteView datagrams() const { return {bytes_.get(), receipt_.bytes}; }
   ByteView datagram(std::size_t index) const {
     const std::size_t at = index * receipt_.stride;
     return {bytes_.get() + at, std::min(receipt_.stride, receipt_.bytes - at)};

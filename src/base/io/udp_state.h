@@ -100,7 +100,9 @@ class Port::State {
   struct Delivery {
     Address from;
     ParcelRef parcel;
-    wire::Placed packets;  // with no block, its mask stands for the parcel's datagrams
+    std::shared_ptr<wire::Block> block;  // in place of a parcel
+    std::size_t first = 0;
+    wire::Mask datagrams = 1;  // bit i stands for datagram first + i of either
     Time arrived{};
   };
   struct Repeat {
@@ -115,6 +117,7 @@ class Port::State {
   wire::Arrivals admit(const wire::Inlet::Offer& offer);
   void enter(wire::Inlet::Offer offer, Delivery delivery);
   void deliver(Time now, const Delivery& delivery);
+  void deliver_parcel(Time now, const Delivery& delivery);
 
   // Each port has its own, so that one box takes a whole block while it is in the cache, and leaves
   // that memory to the next. In one queue a crowd would all take each train before any had the

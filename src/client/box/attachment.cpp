@@ -131,9 +131,9 @@ void Attachment::heard_talking(Time now) {
   beacons_owed_ = kBeaconsToTrust;
 }
 
-void Attachment::receive(Time now, const wire::PacketHeader& header) {
+void Attachment::receive(Time now, const wire::Packets& packets) {
   heard_talking(now);
-  reception_.count(now, header);
+  reception_.count(now, packets);
 }
 
 Time Attachment::silent_at() const {

@@ -32,7 +32,7 @@ class Attachment {
   void send(Time now, wire::Want want);
   void say_goodbye(std::uint64_t session, bool fled = false);
 
-  void receive(Time now, const wire::PacketHeader& header);
+  void receive(Time now, const wire::Packets& packets);
   void receive(Time now, const wire::Status& status);
   void receive(Time now, const wire::Beacon& beacon);
 

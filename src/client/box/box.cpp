@@ -124,7 +124,9 @@ class Box::Impl {
   void receive(Time now, Address from, ByteView datagram) {
     const auto kind = wire::kind_of(datagram);
     if (kind == wire::Kind::kMedia) {
-      if (playback_) playback_->receive_media(now, from, datagram);
+      const auto packets = wire::Packets::read(datagram);
+      if (!packets) ++past_.malformed;
+      if (packets && playback_) playback_->receive(now, from, *packets);
     } else if (kind == wire::Kind::kBeacon) {
       receive_beacon(now, from, datagram);
     } else if (const auto rejection = wire::Rejection::read(datagram)) {
@@ -360,6 +362,9 @@ Counters Box::counters() const {
 
 void Box::receive(Time now, Address from, ByteView datagram) {
   impl_->receive(now, from, datagram);
+}
+void Box::receive_packets(Time now, Address from, const wire::Packets& packets) {
+  if (impl_->playback()) impl_->playback()->receive(now, from, packets);
 }
 void Box::advance(Time now) { impl_->advance(now); }
 Time Box::deadline() const { return impl_->deadline(); }

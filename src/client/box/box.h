@@ -28,6 +28,9 @@ struct Options {
   bool keep_bytes = true;    // otherwise a block's bytes are dropped once they have been inspected
   bool every_frame = false;  // wake for each frame and report it as it is presented
   bool borrows = false;      // from an owner that keeps the film of many; see Observer::has
+  // Otherwise it counts each block's packets and drops their payloads, so Observer::inspect sees no
+  // bytes. Only for load tests, where it saves half of a box's processor time.
+  bool opens_blocks = true;
   std::optional<Decoder> decoder;  // if there is one, the owner must call `showing`
   // For a player at a distance, with a buffer of unknown depth: the saved position is only ever
   // what the owner has given to `reached`, and until then it stays what it was. Controls are the
@@ -155,6 +158,7 @@ class Box final : public wire::Endpoint {
   std::vector<Address> access_nodes() const;
 
   void receive(Time now, Address from, ByteView datagram) override;
+  void receive_packets(Time now, Address from, const wire::Packets& packets) override;
   void advance(Time now) override;
   Time deadline() const override;
 

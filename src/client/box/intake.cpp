@@ -35,8 +35,8 @@ wire::Hole& add_hole(wire::Fetch& fetch, Piece piece) {
 
 }  // namespace
 
-Intake::Intake(const Title& title, ClientBuffer& buffer)
-    : title_(title), buffer_(buffer), reassembler_({}, *this) {}
+Intake::Intake(const Title& title, ClientBuffer& buffer, bool keeps_payloads)
+    : title_(title), buffer_(buffer), reassembler_({.keeps_payloads = keeps_payloads}, *this) {}
 
 void Intake::expect(const Outlook& outlook, Needs needs) {
   outlook_ = outlook;

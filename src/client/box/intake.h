@@ -16,11 +16,12 @@ class Intake final : private transport::Reassembler::Owner {
   // Needs that are further off than this are of no interest yet.
   static constexpr Duration kHorizon = std::chrono::milliseconds(1800);
 
-  Intake(const Title& title, ClientBuffer& buffer);
+  // Unless it `keeps_payloads`, its blocks are hollow.
+  Intake(const Title& title, ClientBuffer& buffer, bool keeps_payloads);
 
-  // The block that this packet has made whole, if any.
-  wire::BlockRef receive(Time now, Address from, ByteView datagram) {
-    reassembler_.receive(now, from, datagram);
+  // The block that these packets have made whole, if any.
+  wire::BlockRef receive(Time now, Address from, const wire::Packets& packets) {
+    reassembler_.receive(now, from, packets);
     return std::move(assembled_);
   }
 

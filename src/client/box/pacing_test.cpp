@@ -54,13 +54,15 @@ class Paced : public testing::Test, Observer, wire::Network {
                       Bytes(kPackets * wire::kMaxPayload - wire::kTagBytes));
       for (std::size_t slot = 0; slot < kPackets; ++slot) {
         if (slot % kTrain == 0) wait(each * kTrain / kPackets);
-        if (!lossy || slot != 1) playback->receive_media(now_, kNode, block->datagram(slot));
+        if (!lossy || slot != 1) {
+          playback->receive(now_, kNode, wire::Packets::read(block->datagram(slot)).value());
+        }
       }
       const wire::BlockRef mending = transport::make_parity(*block, 0, parity);
       for (std::size_t slot = 0; slot < parity; ++slot) {
-        playback->receive_media(now_, kNode, mending->datagram(slot));
+        playback->receive(now_, kNode, wire::Packets::read(mending->datagram(slot)).value());
       }
-      playback->receive_media(now_, kNode, block->datagram(1));
+      playback->receive(now_, kNode, wire::Packets::read(block->datagram(1)).value());
     }
   }
 

@@ -41,7 +41,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       title_(std::move(setup.title)),
       node_(hub.nodes().front()),
       buffer_(title_.timeline, options.buffer),
-      intake_(title_, buffer_),
+      intake_(title_, buffer_, options.opens_blocks),
       playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
       keeper_(title_.timeline, options.owner_names_place, setup.opening),
       saver_({now, setup.began_ms, options.time_asleep}, id_, setup.began_ms, title_.id,
@@ -221,18 +221,17 @@ void Playback::receive(Time now, Address from, const wire::Beacon& beacon) {
 }
 
 // Packets carry no proof, and one stray would spoil its whole block. So only the hub's are taken.
-void Playback::receive_media(Time now, Address from, ByteView datagram) {
+void Playback::receive(Time now, Address from, const wire::Packets& packets) {
   if (now >= deadline_) advance(now);
   if (!roaming_) return;
-  const std::optional<wire::PacketHeader> header = wire::read_header(datagram);
-  if (!header || (!roaming_->deals_with(from) && hub_.find(from) == nullptr)) {
-    ++(header ? counters_.strays : counters_.malformed);
+  if (!roaming_->deals_with(from) && hub_.find(from) == nullptr) {
+    counters_.strays += packets.count();
     return;
   }
-  const bool decides_move =
-      header->block.title == title_.id && roaming_->receive(now, from, *header);
-  const bool borrowed = header->index == 0 && borrow(now, header->block);
-  const wire::BlockRef block = intake_.receive(now, from, datagram);
+  const wire::BlockName& name = packets.first.block;
+  const bool decides_move = name.title == title_.id && roaming_->receive(now, from, packets);
+  const bool borrowed = packets.first.index == 0 && borrow(now, name);
+  const wire::BlockRef block = intake_.receive(now, from, packets);
   if (block && !borrow(now, block->name())) keep(now, block);
   if (borrowed || block || decides_move || can_start(now)) advance(now);
 }
@@ -278,7 +277,9 @@ void Playback::keep(Time now, const wire::BlockRef& block) {
   catch_up(now);
 
   thread_local Bytes plaintext;  // saves each of thousands of boxes an allocation for each block
-  if (!media::unseal(title_.key, *block, plaintext)) {
+  if (!options_.opens_blocks) {
+    plaintext.clear();
+  } else if (!media::unseal(title_.key, *block, plaintext)) {
     ++counters_.malformed;
     return;
   }

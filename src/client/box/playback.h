@@ -60,7 +60,7 @@ class Playback {
   // For a box that is about to destroy this, and goes on with the saves.
   Saver take_saver() { return std::move(saver_); }
 
-  void receive_media(Time now, Address from, ByteView datagram);
+  void receive(Time now, Address from, const wire::Packets& packets);
   void receive(Time now, Address from, const wire::ToBox& message);
   void receive(Time now, Address from, const wire::Beacon& beacon);
   // Presents what is due. It must come before a control, and `advance` after.

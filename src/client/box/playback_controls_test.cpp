@@ -25,7 +25,7 @@ class Controls : public testing::Test, Observer, wire::Network {
   void send_picture(BlockIndex index) {
     const wire::BlockRef block =
         media::seal(title_.key, {title_.id, wire::Track::kScan, index}, Bytes(100));
-    playback_.receive_media(now_, kNode, block->datagram(0));
+    playback_.receive(now_, kNode, wire::Packets::read(block->datagram(0)).value());
   }
   void scan(int speed) {
     playback_.scan(now_, speed);

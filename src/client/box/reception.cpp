@@ -20,21 +20,25 @@ constexpr double kMostGrowth = 1.5;    // ingest's largest block, over the mean
 
 }  // namespace
 
-void Reception::count(Time now, const wire::PacketHeader& header) {
-  Arrival& arrival = arrival_of(now, header);
-  if (const int step = header.index - arrival.highest; step > 0) {
+void Reception::count(Time now, const wire::Packets& packets) {
+  Arrival& arrival = arrival_of(now, packets.first);
+  packets.for_each([&](wire::PacketIndex index, ByteView) {
+    const int step = index - arrival.highest;
+    if (step <= 0) return;
     expected_ += step;
+    arrival.highest = index;
+    ++arrival.in_order;
+    if (step == 1) return;
     lost_ += step - 1;
     in_holes_ += step - 1;
-    if (step > 1) ++holes_;
-    arrival.highest = header.index;
-    ++arrival.in_order;
-  }
-  ++arrival.count;
+    ++holes_;
+  });
+  const int count = static_cast<int>(packets.count());
+  arrival.count += count;
   arrival.overtaken = false;
-  if (now <= arrival.first_at + kOneTrain) ++arrival.in_first_train;
+  if (now <= arrival.first_at + kOneTrain) arrival.in_first_train += count;
   const double share = 1.0 / arrival.packets;
-  blocks_ += share;
+  blocks_ += share * count;
   best_share_ = std::max(best_share_, share * arrival.in_order);
   arrival.longest_pause = std::max(arrival.longest_pause, now - arrival.last_at);
   last_at_ = arrival.last_at = now;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/box/client_buffer.h"
+#include "protocol/wire/packets.h"
 
 namespace kvod::box {
 
@@ -11,7 +12,7 @@ namespace kvod::box {
 // sent in order, so a number that is skipped stands for a lost one.
 class Reception {
  public:
-  void count(Time now, const wire::PacketHeader& header);
+  void count(Time now, const wire::Packets& packets);
 
   double blocks() const { return blocks_; }          // all that has come, in blocks' worths
   double best_share() const { return best_share_; }  // that has come of one block, at the first try

@@ -64,10 +64,10 @@ void Roaming::say_goodbye() {
   if (trial_) trial_->candidate->say_goodbye(session_);
 }
 
-bool Roaming::receive(Time now, Address from, const wire::PacketHeader& header) {
+bool Roaming::receive(Time now, Address from, const wire::Packets& packets) {
   Attachment* sender = attachment_at(from);
   if (sender == nullptr) return false;
-  sender->receive(now, header);
+  sender->receive(now, packets);
   if (sender == current_.get() || !is_proof(sender->reception())) return false;
   if (trial_->proven_at == kNever) {
     trial_->proven_at = now;

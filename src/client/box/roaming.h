@@ -34,7 +34,7 @@ class Roaming {
 
   bool deals_with(Address node) const { return attachment_at(node) != nullptr; }
   // These two are true if they call for `advance`, which most packets and beacons do not.
-  bool receive(Time now, Address from, const wire::PacketHeader& header);
+  bool receive(Time now, Address from, const wire::Packets& packets);
   bool receive(Time now, Address from, const wire::Beacon& beacon);
   // False if the status is not from the node that, after it, serves the session.
   bool receive(Time now, Address from, const wire::Status& status);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/core/error.h"
 #include "base/core/random.h"
@@ -20,39 +21,56 @@ constexpr int kMostFps = 1000;
 constexpr Seconds kLongest = 7 * 24 * 3600;
 
 // A frame is a run of 64-bit counters that start from its title and index, so that a byte from any
-// other frame or offset is wrong. They advance two at a time, at the speed of memory.
+// other frame or offset is wrong. They advance a cache line at a time, in sums that do not wait for
+// each other.
 class Pattern {
  public:
-  Pattern(TitleId title, FrameIndex frame)
-      : words_{mix(raw(title) + frame), mix(raw(title) + ~frame)} {}
+  Pattern(TitleId title, FrameIndex frame) {
+    const Words words{mix(raw(title) + frame), mix(raw(title) + ~frame)};
+    first_ = {words, words + kStep, words + 2 * kStep, words + 3 * kStep};
+  }
 
   void fill(std::span<std::uint8_t> out) const {
-    Words words = words_;
-#pragma GCC unroll 4
-    for (; out.size() >= sizeof words; out = out.subspan(sizeof words), words += kStep) {
-      std::memcpy(out.data(), &words, sizeof words);
-    }
-    const Words last = words;
-    std::memcpy(out.data(), &last, out.size());
+    const Line last = walk(out.size(), [to = out.data()](std::size_t at, Words words) {
+      std::memcpy(to + at, &words, sizeof words);
+    });
+    const std::span rest = out.last(out.size() % sizeof last);
+    std::memcpy(rest.data(), &last, rest.size());
   }
 
   bool matches(ByteView in) const {
-    Words words = words_;
     Words difference{};
-    for (; in.size() >= sizeof words; in = in.subspan(sizeof words), words += kStep) {
+    const Line last = walk(in.size(), [&](std::size_t at, Words words) {
       Words found;
-      std::memcpy(&found, in.data(), sizeof found);
+      std::memcpy(&found, in.data() + at, sizeof found);
       difference |= found ^ words;
-    }
-    const Words last = words;
-    return (difference[0] | difference[1]) == 0 && std::memcmp(in.data(), &last, in.size()) == 0;
+    });
+    const ByteView rest = in.last(in.size() % sizeof last);
+    return (difference[0] | difference[1]) == 0 &&
+           std::memcmp(rest.data(), &last, rest.size()) == 0;
   }
 
  private:
   using Words [[gnu::vector_size(16)]] = std::uint64_t;
+  struct Line {
+    Words a, b, c, d;
+  };
   static constexpr std::uint64_t kStep = 0x9E3779B97F4A7C15;
 
-  Words words_;
+  // Visits the words of every whole line in so many bytes, and returns the line that follows.
+  template <typename Visit>
+  Line walk(std::size_t bytes, Visit visit) const {
+    auto [a, b, c, d] = first_;
+    for (std::size_t at = 0; at + sizeof(Line) <= bytes; at += sizeof(Line)) {
+      visit(at, std::exchange(a, a + 4 * kStep));
+      visit(at + sizeof a, std::exchange(b, b + 4 * kStep));
+      visit(at + 2 * sizeof a, std::exchange(c, c + 4 * kStep));
+      visit(at + 3 * sizeof a, std::exchange(d, d + 4 * kStep));
+    }
+    return {a, b, c, d};
+  }
+
+  Line first_;
 };
 
 // The payload of the play track up to a block. Rounding here, not for each block, keeps it exact.

@@ -27,7 +27,8 @@ struct Open {
   Seconds round_trip = 0;  // at most, from the box to a server and back
   bool multicast = true;   // whether its line carries any
   std::optional<std::uint64_t> title_id;
-  bool lies = false;  // to its node, which then owes it nothing
+  bool lies = false;     // to its node, which then owes it nothing
+  bool verifies = true;  // every byte; otherwise only each packet's header, order and time
 };
 
 struct Admitted {

@@ -97,6 +97,7 @@ Open read_open(const Fields& line) {
   open.round_trip = line.find<double>("round_trip_ms").value_or(0) / 1000;
   open.multicast = line.find<bool>("multicast").value_or(true);
   open.lies = line.find<bool>("lies").value_or(false);
+  open.verifies = line.find<bool>("verifies").value_or(true);
   open.title_id = line.find<std::uint64_t>("title_id");
   const auto small = [&](std::string_view key) {
     return static_cast<std::int32_t>(line.within<std::int64_t>(key, 1, 1 << 20));

@@ -30,6 +30,7 @@ class Fields {
     add(R"(,"round_trip_ms":{:.6g})", open.round_trip * 1000);
     if (!open.multicast) add(R"(,"multicast":false)");
     if (open.lies) add(R"(,"lies":true)");
+    if (!open.verifies) add(R"(,"verifies":false)");
     if (open.title_id) add(R"(,"title_id":{})", *open.title_id);
     if (const std::optional<Timeline>& film = open.timeline) {
       add(R"(,"film_frames":{},"key_every":{},"rate_num":{},"rate_den":{})", film->extent.end,

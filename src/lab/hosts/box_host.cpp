@@ -54,7 +54,8 @@ class Host {
                .token_key = cluster::load_keys(cluster).billing,
                .first_subscriber = options.first_subscriber,
                .origin = origin_of(options.start_unix_s),
-               .entropy = os::fresh_seed()},
+               .entropy = os::fresh_seed(),
+               .verified_share = options.verified_share},
         end_(stage_.origin + to_duration(audience.scenario().duration)),
         loop_(cluster.nap()) {
     for (const cluster::Node& node : cluster.all(cluster::Role::kAccess)) {

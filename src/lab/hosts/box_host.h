@@ -37,6 +37,7 @@ struct BoxHost {
   std::int64_t start_unix_s = 0;
   std::uint32_t ip = 0;  // of the boxes' sockets; 0: this machine's, toward the access nodes
   SubscriberId first_subscriber{1};
+  double verified_share = 1;  // of the seats; see Stage
   std::filesystem::path out;
   std::function<void(Seconds t, const HostProgress&)> each_second;
 };

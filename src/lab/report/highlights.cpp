@@ -58,6 +58,10 @@ std::vector<Highlight> highlights(const Report& report) {
         {"Frames", counted(tally.frames_presented),
          fmt::format("presented; {} in gaps; {} stalls, longest {} ms", counted(tally.gap_frames),
                      counted(tally.stall_ms.count), readable(tally.stall_ms.max))});
+    if (tally.frames_unverified > 0) {
+      all.back().detail +=
+          fmt::format("; only {:.1f}% checked byte by byte", 100 * tally.verified_share());
+    }
   }
   return all;
 }

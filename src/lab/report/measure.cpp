@@ -59,10 +59,12 @@ std::uint64_t measured_frames(Seconds t, const Frames& run, const Tally& tally) 
   return static_cast<std::uint64_t>(before(tally.measure_until) - before(tally.measure_from));
 }
 
-void measure_picture(const Stretch& stretch, Tally& tally) {
+void measure_picture(const Session& session, const Stretch& stretch, Tally& tally) {
   for (const Line& line : stretch.picture) {
     if (const auto* run = std::get_if<Frames>(&line.event)) {
-      tally.frames_presented += measured_frames(line.t, *run, tally);
+      const std::uint64_t frames = measured_frames(line.t, *run, tally);
+      tally.frames_presented += frames;
+      if (!session.open.verifies) tally.frames_unverified += frames;
     }
     if (!tally.measures(line.t)) continue;
     if (const auto* gap = std::get_if<Gap>(&line.event)) tally.gap_frames += gap->count;
@@ -108,7 +110,7 @@ void measure(const Session& session, Tally& tally) {
   measure_saves(session, tally);
   measure_nodes(session, tally);
   for (const Stretch& stretch : session.stretches) {
-    measure_picture(stretch, tally);
+    measure_picture(session, stretch, tally);
     if (stretch.mode == Stretch::Mode::kInterrupted) {
       tally.interrupted += std::max(0.0, std::min(stretch.until, tally.measure_until) -
                                              std::max(stretch.from, tally.measure_from));

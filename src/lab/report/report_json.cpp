@@ -94,6 +94,7 @@ void add_playback(const Report& report, Json& json) {
   json["failover_ms"] = from_boxes(quantiles(report.failover_ms()));
   json["scan_fps_min"] = tally.scan_fps_min ? Json(rounded(*tally.scan_fps_min)) : Json();
   json["frames_presented"] = from_boxes(tally.frames_presented);
+  json["verified_share"] = from_boxes(tally.verified_share());
   json["gap_frames"] = from_boxes(tally.gap_frames);
   json["stalls"] = from_boxes(tally.stall_ms.count);
   json["stall_ms_max"] = from_boxes(rounded(tally.stall_ms.max));

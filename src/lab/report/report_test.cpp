@@ -125,6 +125,7 @@ TEST_F(Assessing, WorksOutEveryFigureOverTheMeasuredPeriod) {
       {"/save_ms/max", 40},
       {"/scan_fps_min", 8.696},
       {"/frames_presented", 3000 + 477 + 20},
+      {"/verified_share", 1},
       {"/gap_frames", 10},
       {"/stalls", 1},
       {"/stall_ms_max", 300}};

@@ -5,6 +5,11 @@
 
 namespace kvod::lab {
 
+double Tally::verified_share() const {
+  if (frames_presented == 0) return 1;
+  return 1 - static_cast<double>(frames_unverified) / static_cast<double>(frames_presented);
+}
+
 void Tally::add(const history::Usage& usage) {
   const Seconds second = std::round(usage.t);
   if (usage.cpu_cores) cpu_cores[raw(usage.node.role)].add(second, *usage.cpu_cores);
@@ -42,9 +47,9 @@ void Tally::merge(const Tally& other) {
        {&Tally::start_ms, &Tally::control_ms, &Tally::save_ms, &Tally::stall_ms, &Tally::merge_s}) {
     (this->*distribution).merge(other.*distribution);
   }
-  for (const auto count :
-       {&Tally::sessions_refused, &Tally::frames_presented, &Tally::gap_frames,
-        &Tally::line_overruns, &Tally::merges, &Tally::merges_failed, &Tally::moves}) {
+  for (const auto count : {&Tally::sessions_refused, &Tally::frames_presented,
+                           &Tally::frames_unverified, &Tally::gap_frames, &Tally::line_overruns,
+                           &Tally::merges, &Tally::merges_failed, &Tally::moves}) {
     this->*count += other.*count;
   }
   for (std::size_t role = 0; role < cpu_cores.size(); ++role) {

@@ -32,6 +32,7 @@ struct Tally {
   Distribution save_ms;
   std::optional<double> scan_fps_min;
   std::uint64_t frames_presented = 0;
+  std::uint64_t frames_unverified = 0;  // of those, by boxes that read only headers
   std::uint64_t gap_frames = 0;
   Distribution stall_ms;
   Seconds interrupted = 0;          // summed over viewers
@@ -60,6 +61,8 @@ struct Tally {
   Seconds flash_written = 0;
 
   bool measures(Seconds t) const { return t >= measure_from && t < measure_until; }
+  // Of the frames presented, those whose every byte was checked.
+  double verified_share() const;
   void add(const history::Usage& usage);
   void add_scan(double fps);
   void merge(const Tally& other);

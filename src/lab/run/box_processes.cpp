@@ -43,6 +43,7 @@ BoxProcesses::BoxProcesses(const cluster::Cluster& cluster, const RunOptions& op
                                           fmt::format("--host={}", index),
                                           fmt::format("--hosts={}", ips.size()),
                                           fmt::format("--start={}", start_unix_s),
+                                          fmt::format("--verify={}", options.verified_share),
                                           "--ip=" + Address{ips[index]}.host()};
     std::ranges::copy(options.scenario_arguments, std::back_inserter(arguments));
     const std::filesystem::path logs = cluster.log_file({}).parent_path();

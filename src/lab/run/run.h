@@ -13,6 +13,7 @@ struct RunOptions {
   std::vector<std::string> scenario_arguments;  // give a box host the same scenario
   int box_hosts = 0;                            // 0: as many as the audience needs
   int relays = 0;                               // 0: the kernel's multicast
+  double verified_share = 1;                    // of the boxes, which check every byte
   bool gro = true;
 };
 

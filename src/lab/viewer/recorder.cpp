@@ -38,12 +38,13 @@ Seconds round_trip_of(const line::Impairment& line) {
 
 }  // namespace
 
-Recorder::Recorder(Stage& stage, const Visit& visit, const AudienceSpec& audience)
+Recorder::Recorder(Stage& stage, const Visit& visit, const AudienceSpec& audience, bool verifies)
     : stage_(stage),
       viewer_(visit.viewer),
       title_(stage.audience.catalog()[visit.title]),
       audience_(audience),
-      generated_(stage.films.find(title_.id) != nullptr) {}
+      generated_(stage.films.find(title_.id) != nullptr),
+      verifies_(verifies) {}
 
 void Recorder::open(Time now, std::optional<FrameIndex> frame) {
   const line::Impairment& core = stage_.audience.scenario().network.core;
@@ -52,7 +53,7 @@ void Recorder::open(Time now, std::optional<FrameIndex> frame) {
   note(now,
        history::Open{title_.name, frame, title_.timeline, std::max(loss_of(plant), loss_of(core)),
                      round_trip_of(plant) + round_trip_of(core), plant.multicast, raw(title_.id),
-                     audience_.lies()});
+                     audience_.lies(), verifies_});
 }
 
 void Recorder::note(Time now, const history::Event& event) {
@@ -71,6 +72,7 @@ Recorder::News Recorder::take_news() { return std::exchange(news_, News::kNone);
 bool Recorder::inspect(const wire::BlockName& name, ByteView plaintext) {
   std::shift_right(arrivals_.begin(), arrivals_.end(), 1);
   arrivals_.front() = {name, receiving_at_};
+  if (!verifies_) return name.title == title_.id;
   const Timeline& timeline = title_.timeline;
   const FrameIndex first = timeline.first_frame(name.index);
   const FrameIndex count =

@@ -17,7 +17,8 @@ class Recorder final : public box::Observer {
   // What the script needs to hear of.
   enum class News : std::uint8_t { kNone, kAdmitted, kRefused, kEnded };
 
-  Recorder(Stage& stage, const Visit& visit, const AudienceSpec& audience);
+  // Unless it `verifies`, its box opens no blocks, and the history says so.
+  Recorder(Stage& stage, const Visit& visit, const AudienceSpec& audience, bool verifies);
 
   void open(Time now, std::optional<FrameIndex> frame);
   void note(Time now, const history::Event& event);
@@ -56,6 +57,7 @@ class Recorder final : public box::Observer {
   const Title& title_;
   const AudienceSpec& audience_;
   bool generated_;
+  bool verifies_;
   bool open_ = false;
   bool watching_ = false;
   News news_ = News::kNone;

@@ -1,6 +1,8 @@
 #include "lab/viewer/viewer.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 #include <optional>
 
 #include "client/box/box.h"
@@ -17,6 +19,11 @@ constexpr Duration kPesterEvery = std::chrono::milliseconds(20);
 
 // Tokens outlive every run, on a real clock or a simulated one.
 constexpr auth::WallTime kTokenExpiry = std::chrono::sys_days(std::chrono::year(2100) / 1 / 1);
+
+// Steps of the golden ratio spread the share evenly over any run of seats, and over every n-th.
+bool is_in_share(SeatIndex seat, double share) {
+  return std::fmod(seat * std::numbers::phi, 1.0) < share;
+}
 
 // A box's way to the network. Pulled out, it lets nothing more be sent.
 class Plug final : public wire::Network {
@@ -57,7 +64,7 @@ struct Rig {
       wire::Network& network)
       : viewer(visit.viewer),
         token(auth::Token::parse(options.token).value()),
-        recorder(stage, visit, spec),
+        recorder(stage, visit, spec, options.opens_blocks),
         plug(network),
         box(std::move(options), plug, recorder) {}
 
@@ -78,12 +85,20 @@ class Viewer::State {
         spec_(stage.audience.spec_of(seat)),
         seat_(stage.audience, seat),
         network_(network),
-        line_(line) {}
+        line_(line),
+        verifies_(is_in_share(seat, stage.verified_share)) {}
 
   void receive(Time now, Address from, ByteView datagram) {
     if (!rig_) return;
     rig_->recorder.receiving(now);
     rig_->box.receive(now, from, datagram);
+    settle(now);
+  }
+
+  void receive(Time now, Address from, const wire::Packets& packets) {
+    if (!rig_) return;
+    rig_->recorder.receiving(now);
+    rig_->box.receive_packets(now, from, packets);
     settle(now);
   }
 
@@ -205,6 +220,7 @@ class Viewer::State {
         // The checker times every outage, so these viewers sit through it.
         .patience = std::numeric_limits<Seconds>::infinity(),
         .keep_bytes = false,
+        .opens_blocks = verifies_,
         .time_asleep = nullptr};
     return options;
   }
@@ -240,6 +256,7 @@ class Viewer::State {
   Seat seat_;
   wire::Network& network_;
   line::Line& line_;
+  bool verifies_;
   std::optional<Rig> rig_;
   Time misbehaved_at_;
   std::uint64_t boots_ = 0;
@@ -263,6 +280,9 @@ Viewer::~Viewer() = default;
 
 void Viewer::receive(Time now, Address from, ByteView datagram) {
   state_->receive(now, from, datagram);
+}
+void Viewer::receive_packets(Time now, Address from, const wire::Packets& packets) {
+  state_->receive(now, from, packets);
 }
 void Viewer::advance(Time now) { state_->advance(now); }
 Time Viewer::deadline() const { return state_->deadline(); }

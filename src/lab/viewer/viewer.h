@@ -24,6 +24,7 @@ struct Stage {
   SubscriberId first_subscriber{1};   // viewer 0's; the others follow
   Time origin;                        // when the run began, on the clock that viewers are given
   std::uint64_t entropy = 0;          // differs between runs that may meet the same cluster
+  double verified_share = 1;          // of the seats, whose boxes open and verify their blocks
   Progress progress;
 };
 
@@ -40,6 +41,7 @@ class Viewer final : public wire::Endpoint {
   ~Viewer() override;
 
   void receive(Time now, Address from, ByteView datagram) override;
+  void receive_packets(Time now, Address from, const wire::Packets& packets) override;
   void advance(Time now) override;
   Time deadline() const override;
   // The run is over: closes the session in the history, and does nothing more.

@@ -38,7 +38,7 @@ class Recording : public testing::Test {
   Audience audience{scenario, films.titles()};
   history::Writer writer{dir, "boxes"};
   Stage stage{audience, films, writer};
-  Recorder recorder{stage, Visit{}, scenario.audiences[0]};
+  Recorder recorder{stage, Visit{}, scenario.audiences[0], true};
 };
 
 TEST_F(Recording, JoinsBlocksIntoRunsOfAtMostTenSeconds) {

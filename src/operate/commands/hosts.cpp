@@ -97,6 +97,7 @@ void add_boxes(CLI::App& app) {
   command.add_option("--hosts", options->host.slice.count, "How many hosts share the viewers")
       ->check(at_least(1));
   command.add_option("--ip", options->ip, "The boxes' address (default: this machine's)");
+  add_verify(command, options->host.verified_share);
   command.add_option("--digest", options->digest_folder,
                      "Check the history here, and leave a digest for `merge` in this folder");
   command.callback(

@@ -22,6 +22,7 @@ void add_run(CLI::App& app) {
       ->check(CLI::Range(1, 1000));
   command.add_option("--relays", options->run.relays, "Carry multicast through this many relays")
       ->check(CLI::Range(0, 1000));
+  add_verify(command, options->run.verified_share);
   command.add_flag("!--no-gro", options->run.gro, "Receive each datagram by itself");
 
   command.callback([options] {

@@ -55,4 +55,17 @@ void ScenarioOptions::conclude(const lab::Report& report) const {
   if (!report.verdict.passed() || !results.met) throw CLI::RuntimeError(1);
 }
 
+void add_verify(CLI::App& command, double& share) {
+  const auto take = [&share](double given) {
+    const bool is_a_share = given >= 0 && given <= 1;
+    if (!is_a_share) throw CLI::ValidationError("--verify", "the share must be from 0 to 1");
+    share = given;
+  };
+  command
+      .add_option_function<double>(
+          "--verify", take,
+          "The share of the boxes that check every byte (default: 1); the rest check headers")
+      ->type_name("SHARE");
+}
+
 }  // namespace kvod::commands

@@ -28,4 +28,7 @@ struct ScenarioOptions {
   void conclude(const lab::Report& report) const;
 };
 
+// --verify, for the commands that run boxes.
+void add_verify(CLI::App& command, double& share);
+
 }  // namespace kvod::commands

@@ -9,33 +9,57 @@ namespace kvod::transport {
 
 PartialBlock::PartialBlock(std::shared_ptr<wire::Block> block)
     : block_(std::move(block)),
-      packets_(block_->count()),
+      packets_(shape().packets()),
       lacking_(packets_),
       lost_(packets_),
-      seen_(packets_ + max_parity(shape())) {
+      seen_((packets_ + max_parity(shape()) + 63) / 64) {
   const std::size_t groups = parity_groups(shape());
   for (std::size_t group = 0; group < groups; ++group) {
     group_lacking_.push_back(static_cast<std::uint8_t>((packets_ - group + groups - 1) / groups));
   }
 }
 
-bool PartialBlock::add(wire::PacketIndex index, ByteView payload) {
-  std::uint8_t& group_lacks = group_lacking_[index % group_lacking_.size()];
-  if (seen_[index] || group_lacks == 0) return false;
-  seen_[index] = true;
-  --group_lacks;
-  --lacking_;
-  if (index < packets_) [[likely]] {
-    std::uint8_t* place = block_->payload(index).data();
-    if (place != payload.data()) {
-      block_->write_header(index);
-      std::memcpy(place, payload.data(), payload.size());
-    }
-    --lost_;
-  } else {
-    parity_.push_back({index, Bytes(payload.begin(), payload.end())});
+wire::Mask PartialBlock::add(const wire::Packets& packets) {
+  const std::size_t groups = group_lacking_.size();
+  std::size_t group = packets.first.index % groups;
+  wire::Mask added = 0;
+  for (std::size_t slot = 0, slots = std::bit_width(packets.mask); slot < slots; ++slot) {
+    const wire::Mask bit = wire::Mask{1} << slot;
+    if ((packets.mask & bit) != 0 && count(packets.first.index + slot, group)) added |= bit;
+    if (++group == groups) group = 0;
   }
+  if (!is_hollow()) store(packets, added);
+  return added;
+}
+
+// False if the packet adds nothing.
+bool PartialBlock::count(std::size_t index, std::size_t group) {
+  if (has(index) || group_lacking_[group] == 0) return false;
+  seen_[index / 64] |= std::uint64_t{1} << index % 64;
+  --group_lacking_[group];
+  --lacking_;
+  if (index < packets_) --lost_;
   return true;
+}
+
+// Neighbors go in one copy, with their headers, which is faster into memory that is in no cache.
+void PartialBlock::store(const wire::Packets& packets, wire::Mask added) {
+  const std::size_t stride = shape().datagram();
+  while (added != 0) {
+    const std::size_t slot = std::countr_zero(added);
+    const std::size_t index = packets.first.index + slot;
+    const std::uint8_t* from = packets.start + slot * stride;
+    std::size_t neighbors = 1;
+    if (index < packets_) [[likely]] {
+      neighbors = std::min<std::size_t>(std::countr_one(added >> slot), packets_ - index);
+      std::uint8_t* place = &block_->datagrams()[index * stride];
+      if (place != from) std::memcpy(place, from, neighbors * stride);
+    } else {
+      parity_.push_back(
+          {static_cast<wire::PacketIndex>(index), Bytes(from + wire::kHeaderBytes, from + stride)});
+    }
+    added &= ~(wire::all_of(neighbors) << slot);
+  }
 }
 
 PacketList PartialBlock::needed(std::size_t spare) const {
@@ -45,7 +69,7 @@ PacketList PartialBlock::needed(std::size_t spare) const {
     if (group_lacking_[group] == 0) continue;
     std::size_t wanted = group_lacking_[group] + spare;
     for (std::size_t index = group; index < packets_ && wanted > 0; index += groups) {
-      if (seen_[index]) continue;
+      if (has(index)) continue;
       needed.push_back(static_cast<wire::PacketIndex>(index));
       --wanted;
     }
@@ -56,11 +80,12 @@ PacketList PartialBlock::needed(std::size_t spare) const {
 
 wire::BlockRef PartialBlock::finish() && {
   ensure(lacking_ == 0, "a block is finished only when it can be");
+  if (is_hollow()) return std::move(block_);
   const std::size_t groups = group_lacking_.size();
   for (std::size_t group = 0; group < groups && lost_ > 0; ++group) {
     PacketList lost;
     for (std::size_t index = group; index < packets_; index += groups) {
-      if (!seen_[index]) lost.push_back(static_cast<wire::PacketIndex>(index));
+      if (!has(index)) lost.push_back(static_cast<wire::PacketIndex>(index));
     }
     if (lost.empty()) continue;
     for (const wire::PacketIndex index : lost) block_->write_header(index);

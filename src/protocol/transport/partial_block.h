@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "protocol/wire/block.h"
+#include "protocol/wire/packets.h"
 
 namespace kvod::transport {
 
@@ -15,13 +15,15 @@ using PacketList = absl::InlinedVector<wire::PacketIndex, 12>;
 class PartialBlock {
  public:
   // `block` may be blank. No packet counts until it is added, even if it lies in place already.
+  // A hollow block, which has room for no packets, stays so: they are then only counted.
   explicit PartialBlock(std::shared_ptr<wire::Block> block);
 
   const wire::BlockName& name() const { return block_->name(); }
   const wire::Shape& shape() const { return block_->shape(); }
 
-  // `index` is under shape.packets() + max_parity(shape). False if the packet adds nothing.
-  bool add(wire::PacketIndex index, ByteView payload);
+  // Their indexes are under shape.packets() + max_parity(shape). Returns the part of their mask
+  // that was of use.
+  wire::Mask add(const wire::Packets& packets);
 
   // How many more packets it takes. At none, it can be finished.
   std::size_t lacking() const { return lacking_; }
@@ -38,12 +40,17 @@ class PartialBlock {
     Bytes payload;
   };
 
+  bool is_hollow() const { return block_->count() == 0; }
+  bool has(std::size_t index) const { return (seen_[index / 64] >> index % 64 & 1) != 0; }
+  bool count(std::size_t index, std::size_t group);
+  void store(const wire::Packets& packets, wire::Mask added);
+
   std::shared_ptr<wire::Block> block_;
   std::size_t packets_;
   std::size_t lacking_;
   std::size_t lost_;
   absl::InlinedVector<std::uint8_t, 8> group_lacking_;
-  std::vector<bool> seen_;  // by packet index
+  absl::InlinedVector<std::uint64_t, 8> seen_;  // a bit for each packet index
   std::vector<Parity> parity_;
 };
 

@@ -34,6 +34,14 @@ constexpr std::size_t kAlwaysListed = 32;  // fewer are never worth the whole bl
 
 std::size_t memory_of(wire::Shape shape) { return shape.packets() * shape.datagram(); }
 
+std::shared_ptr<wire::Block> storage_for(const wire::Packets& packets,
+                                         const ReassemblyLimits& limits) {
+  const auto& [name, shape, index] = packets.first;
+  if (!limits.keeps_payloads) return std::make_shared<wire::Block>(name, shape, 0, 0);
+  return packets.home ? packets.home
+                      : std::make_shared<wire::Block>(wire::Block::Blank(), name, shape);
+}
+
 }  // namespace
 
 struct Reassembler::Entry {
@@ -54,38 +62,27 @@ Reassembler::Reassembler(ReassemblyLimits limits, Owner& owner)
 Reassembler::~Reassembler() = default;
 
 void Reassembler::receive(Time now, Address from, ByteView datagram) {
+  if (const auto packets = wire::Packets::read(datagram)) return receive(now, from, *packets);
   ++counters_.packets;
-  const auto header = wire::read_header(datagram);
-  if (!header || header->index >= header->shape.packets() + max_parity(header->shape)) {
-    ++counters_.malformed;
-    return;
-  }
-  if (header->index >= header->shape.packets()) parity_at_ = now;
-  Entry* entry = entry_for(now, *header, nullptr);
-  if (entry != nullptr && entry->block.shape() != header->shape) {
-    ++counters_.malformed;
-  } else if (entry && entry->block.add(header->index, datagram.subspan(wire::kHeaderBytes))) {
-    took(now, from, *entry, header->index + 1);
-  } else {
-    ++counters_.unwanted;
-  }
+  ++counters_.malformed;
 }
 
-void Reassembler::receive(Time now, Address from, const wire::Placed& packets) {
-  const wire::Block& block = *packets.block;
-  const std::size_t count = std::popcount(packets.mask);
-  counters_.packets += count;
-  Entry* entry = entry_for(now, {block.name(), block.shape()}, packets.block);
-  if (entry != nullptr && entry->block.shape() != block.shape()) {
-    counters_.malformed += count;
+void Reassembler::receive(Time now, Address from, const wire::Packets& packets) {
+  const wire::Shape shape = packets.first.shape;
+  counters_.packets += packets.count();
+  if (packets.end() > shape.packets() + max_parity(shape)) {
+    counters_.malformed += packets.count();
     return;
   }
-  std::size_t added = 0;
-  packets.for_each([&](wire::PacketIndex index) {
-    if (entry != nullptr && entry->block.add(index, block.payload(index))) ++added;
-  });
-  counters_.unwanted += count - added;
-  if (added > 0) took(now, from, *entry, packets.first + std::bit_width(packets.mask));
+  if (packets.end() > shape.packets()) parity_at_ = now;
+  Entry* entry = entry_for(now, packets);
+  if (entry != nullptr && entry->block.shape() != shape) {
+    counters_.malformed += packets.count();
+    return;
+  }
+  const wire::Mask added = entry != nullptr ? entry->block.add(packets) : 0;
+  counters_.unwanted += packets.count() - std::popcount(added);
+  if (added != 0) took(now, from, *entry, packets.first.index + std::bit_width(added));
 }
 
 void Reassembler::took(Time now, Address from, Entry& entry, std::size_t reached) {
@@ -106,9 +103,9 @@ void Reassembler::took(Time now, Address from, Entry& entry, std::size_t reached
   owner_.assembled(now, std::move(remove(entry.block.name())->block).finish());
 }
 
-// Null for a block that is not wanted. A new one is made in `storage`, if there is any.
-Reassembler::Entry* Reassembler::entry_for(Time now, const wire::PacketHeader& header,
-                                           const std::shared_ptr<wire::Block>& storage) {
+// Null for a block that is not wanted.
+Reassembler::Entry* Reassembler::entry_for(Time now, const wire::Packets& packets) {
+  const wire::PacketHeader& header = packets.first;
   if (latest_ != nullptr && latest_->block.name() == header.block) [[likely]] {
     return latest_;
   }
@@ -118,9 +115,7 @@ Reassembler::Entry* Reassembler::entry_for(Time now, const wire::PacketHeader& h
   if (!owner_.wants(now, header.block)) return nullptr;
   make_room(memory_of(header.shape));
   bytes_ += memory_of(header.shape);
-  PartialBlock block(
-      storage ? storage
-              : std::make_shared<wire::Block>(wire::Block::Blank(), header.block, header.shape));
+  PartialBlock block(storage_for(packets, limits_));
   auto& entry = partials_[header.block];
   entry = std::make_unique<Entry>(
       Entry{std::move(block), {}, now, by_idleness_.insert(by_idleness_.end(), header.block)});

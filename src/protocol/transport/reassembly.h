@@ -27,6 +27,7 @@ struct ReassemblyLimits {
   std::size_t bytes = std::size_t{8} << 20;  // of partial blocks; the longest idle one gives way
   Duration round_trip = std::chrono::milliseconds(20);  // assumed until one is measured
   Duration give_up = std::chrono::seconds(3);           // on a block that has been idle so long
+  bool keeps_payloads = true;  // otherwise it only counts packets, and its blocks come out hollow
 };
 
 struct ReassemblyCounters {
@@ -59,7 +60,7 @@ class Reassembler {
   ~Reassembler();
 
   void receive(Time now, Address from, ByteView datagram);
-  void receive(Time now, Address from, const wire::Placed& packets);
+  void receive(Time now, Address from, const wire::Packets& packets);
 
   // When take_holes() next has something to say.
   Time deadline() const { return deadline_; }
@@ -74,8 +75,7 @@ class Reassembler {
  private:
   struct Entry;
 
-  Entry* entry_for(Time now, const wire::PacketHeader& header,
-                   const std::shared_ptr<wire::Block>& storage);
+  Entry* entry_for(Time now, const wire::Packets& packets);
   void took(Time now, Address from, Entry& entry, std::size_t reached);
   void abandon(wire::BlockName name);
   void make_room(std::size_t bytes);

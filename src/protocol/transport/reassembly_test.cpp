@@ -92,12 +92,40 @@ TEST(Reassembly, KeepsABlockThatCameInPlaceAndMendsIt) {
   std::ranges::fill(placed->datagrams().first(2 * block->shape().datagram()), 0xEE);
 
   Receiver receiver;
-  receiver.reassembler.receive(receiver.now, {}, {placed, 2, (1U << (block->count() - 2)) - 1});
+  receiver.reassembler.receive(
+      receiver.now, {}, wire::Packets::in_place(placed, 2, wire::all_of(block->count() - 2)));
   EXPECT_THAT(receiver.next_holes().at(0).packets, ElementsAre(0, 1));
   receiver.hear(block->datagram(1));
   receiver.hear(make_parity(*block, 0, 1)->datagram(0));
   ASSERT_TRUE(receiver.got_only(*block));
   EXPECT_EQ(receiver.blocks[0], placed);
+}
+
+// One receiver takes whole trains, one takes their datagrams singly, and one only counts them.
+RC_GTEST_PROP(Reassembly, TakesATrainAsItTakesItsPackets, (std::uint64_t seed)) {
+  const auto block = random_block(0, any_size());
+  const std::size_t stride = block->shape().datagram();
+  const auto parity = make_parity(*block, 0, 5);
+  Bytes sent(block->datagrams().begin(), block->datagrams().end());
+  sent.insert(sent.end(), parity->datagrams().begin(), parity->datagrams().end());
+  Random random(seed);
+  Receiver by_train;
+  Receiver singly;
+  Receiver counting({.keeps_payloads = false});
+  while (singly.blocks.empty()) {
+    const ByteView train = ByteView(sent).subspan(random.below(sent.size() / stride) * stride);
+    const auto packets = wire::Packets::read(train, stride, random.next() | random.next()).value();
+    by_train.reassembler.receive(by_train.now, {}, packets);
+    counting.reassembler.receive(counting.now, {}, packets);
+    packets.for_each([&](wire::PacketIndex, ByteView datagram) { singly.hear(datagram); });
+    for (const Receiver* other : {&by_train, &counting}) {
+      RC_ASSERT(other->blocks.size() == singly.blocks.size());
+      RC_ASSERT(other->reassembler.counters().unwanted == singly.reassembler.counters().unwanted);
+      RC_ASSERT(other->reassembler.counters().mended == singly.reassembler.counters().mended);
+    }
+  }
+  RC_ASSERT(by_train.got_only(*block));
+  RC_ASSERT(counting.blocks[0]->name() == block->name() && counting.blocks[0]->count() == 0U);
 }
 
 RC_GTEST_PROP(Reassembly, AsksUntilABlockIsWhole, (std::uint64_t seed)) {

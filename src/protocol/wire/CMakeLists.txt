@@ -1,1 +1,1 @@
-kvod_library(wire USES kvod_core Boost::headers)
+kvod_library(wire USES kvod_core Boost::headers TEST_USES rapidcheck)

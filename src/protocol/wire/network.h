@@ -3,12 +3,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include <atomic>
-#include <bit>
 #include <memory>
 
 #include "base/core/address.h"
 #include "base/core/time.h"
-#include "protocol/wire/block.h"
+#include "protocol/wire/packets.h"
 
 // The seam between logic and I/O. Servers, access nodes and boxes are Endpoints that act through a
 // Network; a daemon backs that with sockets, and the simulator with queues.
@@ -34,21 +33,6 @@ struct Train {
     const Shape& shape = block->shape();
     return static_cast<double>(packets() * (shape.bytes - kTagBytes)) /
            static_cast<double>(shape.packets());
-  }
-};
-
-// Data packets of one block that arrived together, and that the driver has put in their places in
-// `block`, whose other bytes mean nothing. The endpoint may keep that block and fill in the rest.
-struct Placed {
-  std::shared_ptr<Block> block;
-  std::size_t first = 0;
-  std::uint64_t mask = 0;  // bit i stands for packet first + i
-
-  template <typename Visit>
-  void for_each(Visit visit) const {
-    for (std::uint64_t left = mask; left != 0; left &= left - 1) {
-      visit(static_cast<PacketIndex>(first + std::countr_zero(left)));
-    }
   }
 };
 
@@ -78,10 +62,9 @@ class Endpoint {
  public:
   virtual ~Endpoint() = default;
   virtual void receive(Time now, Address from, ByteView datagram) = 0;
-  // The same as receiving each of them, but with the chance to save a copy.
-  virtual void receive_placed(Time now, Address from, const Placed& packets) {
-    packets.for_each(
-        [&](PacketIndex index) { receive(now, from, packets.block->datagram(index)); });
+  // The same as receiving each of them, but cheaper.
+  virtual void receive_packets(Time now, Address from, const Packets& packets) {
+    packets.for_each([&](PacketIndex, ByteView datagram) { receive(now, from, datagram); });
   }
   // Boxes' messages have been coming faster than it reads them, and the driver has dropped some.
   virtual void overwhelmed(Time /*now*/) {}

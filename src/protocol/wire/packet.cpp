@@ -1,6 +1,7 @@
 #include "protocol/wire/packet.h"
 
 #include <boost/endian/arithmetic.hpp>
+#include <boost/endian/conversion.hpp>
 #include <cstring>
 
 namespace kvod::wire {
@@ -47,6 +48,13 @@ void write_header(const PacketHeader& header, std::uint8_t* out) {
       kMediaVersion,           Kind::kMedia,       header.block.track, 0, header.block.index,
       raw(header.block.title), header.shape.bytes, header.index,       0};
   std::memcpy(out, &layout, sizeof layout);
+}
+
+bool follows(const std::uint8_t* first, const std::uint8_t* later, std::size_t by) {
+  using boost::endian::load_big_u16;
+  constexpr std::size_t kIndexAt = offsetof(Layout, packet);
+  return std::memcmp(first, later, kIndexAt) == 0 &&
+         load_big_u16(first + kIndexAt) + by == load_big_u16(later + kIndexAt);
 }
 
 }  // namespace kvod::wire

@@ -68,5 +68,7 @@ struct PacketHeader {
 // Empty unless `datagram` is a whole, well-formed media packet.
 std::optional<PacketHeader> read_header(ByteView datagram);
 void write_header(const PacketHeader& header, std::uint8_t* out);
+// Whether the header at `later` is the one at `first`, but for an index that is `by` higher.
+bool follows(const std::uint8_t* first, const std::uint8_t* later, std::size_t by);
 
 }  // namespace kvod::wire

@@ -82,7 +82,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     }
   }
 
-  void receive(Time now, Address from, const wire::Placed& packets) {
+  void receive(Time now, Address from, const wire::Packets& packets) {
     wake(now);
     fetcher_.receive(now, from, packets);
   }
@@ -358,7 +358,7 @@ AccessNode::~AccessNode() = default;
 void AccessNode::receive(Time now, Address from, ByteView datagram) {
   state_->receive(now, from, datagram);
 }
-void AccessNode::receive_placed(Time now, Address from, const wire::Placed& packets) {
+void AccessNode::receive_packets(Time now, Address from, const wire::Packets& packets) {
   state_->receive(now, from, packets);
 }
 void AccessNode::overwhelmed(Time /*now*/) { state_->overwhelmed(); }

@@ -96,7 +96,7 @@ class AccessNode final : public wire::Endpoint {
   ~AccessNode() override;
 
   void receive(Time now, Address from, ByteView datagram) override;
-  void receive_placed(Time now, Address from, const wire::Placed& packets) override;
+  void receive_packets(Time now, Address from, const wire::Packets& packets) override;
   void overwhelmed(Time now) override;
   void advance(Time now) override;
   Time deadline() const override;

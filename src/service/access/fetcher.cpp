@@ -69,16 +69,13 @@ Fetcher::Fetcher(const Directory& directory, const transport::Hop& plant, SynchB
       reassembler_(limits_for(plant), *this) {}
 
 void Fetcher::receive(Time now, Address from, ByteView datagram) {
-  if (!trusts(from, 1)) return;
-  const auto header = last_record_->is_sampled() ? wire::read_header(datagram) : std::nullopt;
-  if (header && last_record_->take_sample(header->block, header->shape, 1)) return;
-  reassembler_.receive(now, from, datagram);
+  if (const auto packets = wire::Packets::read(datagram)) return receive(now, from, *packets);
+  if (trusts(from, 1)) reassembler_.receive(now, from, datagram);
 }
 
-void Fetcher::receive(Time now, Address from, const wire::Placed& packets) {
-  const std::size_t count = std::popcount(packets.mask);
-  if (!trusts(from, count)) return;
-  if (last_record_->take_sample(packets.block->name(), packets.block->shape(), count)) return;
+void Fetcher::receive(Time now, Address from, const wire::Packets& packets) {
+  if (!trusts(from, packets.count())) return;
+  if (last_record_->take_sample(packets.first.block, packets.first.shape, packets.count())) return;
   reassembler_.receive(now, from, packets);
 }
 

@@ -30,7 +30,7 @@ class Fetcher final : transport::Reassembler::Owner {
   // Film is taken only from servers that have been introduced.
   void introduce(ServerId server, Address address) { servers_[address] = server; }
   void receive(Time now, Address from, ByteView datagram);
-  void receive(Time now, Address from, const wire::Placed& packets);
+  void receive(Time now, Address from, const wire::Packets& packets);
 
   // Asks `first`, and then each live holder in turn. False if there was no need to start.
   bool fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first);
