@@ -3,11 +3,20 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <limits>
+#include <optional>
 
 #include "base/core/ids.h"
 #include "base/core/time.h"
 
 namespace kvod {
+
+// By the store's clock, which all nodes and boxes know. Their own clocks need not agree.
+using Date = std::chrono::sys_time<std::chrono::milliseconds>;
+
+inline Date to_date(Seconds since_1970) {
+  return Date(std::chrono::milliseconds(std::llround(1000 * since_1970)));
+}
 
 // How a film's frames map to time and to blocks. A block is one closed group of pictures, and
 // every block but the last has the same number of frames, so nobody needs an index to seek.
@@ -41,10 +50,13 @@ struct Cadence {
   static constexpr double kRounding = 1e-6;
 };
 
-// The frames that a film has: from `first` up to, but not including, `end`.
+// The frames that a film has: from `first` up to, but not including, `end`. A programme that is
+// being recorded is to end there, and grows at normal speed until then. So its live edge is a
+// constant phase, and growth needs no news: see journal/start-over.md.
 struct Extent {
   FrameIndex first = 0;
   FrameIndex end = 0;
+  std::optional<Date> live_since;  // when frame 0 was on the air
 
   bool empty() const { return end <= first; }
   FrameIndex last() const { return end - 1; }
@@ -64,7 +76,8 @@ struct Timeline : Cadence {
   bool is_sound() const {
     return !extent.empty() && frames_per_block > 0 && rate_num > 0 && rate_den > 0 &&
            extent.end / frames_per_block < kMostBlocks && block_length() >= kShortestBlock &&
-           block_length() <= kLongestBlock;
+           block_length() <= kLongestBlock &&
+           abs(extent.live_since.value_or(Date{}) - Date{}) < kEver;
   }
 
   Seconds length() const { return time_of(extent.end); }
@@ -77,9 +90,35 @@ struct Timeline : Cadence {
     return static_cast<BlockIndex>(std::ceil(position / block_length() - kRounding));
   }
 
+  // The position that is on the air. It is infinite for a film that was never live.
+  Seconds on_air(Date date) const {
+    if (!extent.live_since) return std::numeric_limits<Seconds>::infinity();
+    return to_seconds(date - *extent.live_since);
+  }
+  // The servers are sure to have so many blocks.
+  BlockIndex blocks_stored(Date date) const {
+    const Seconds stored = on_air(date) - kTimeToStore;
+    return stored >= length() ? blocks() : block_of(frame_at(std::max(stored, 0.0)));
+  }
+  // The furthest position at which a box can play with its whole lead.
+  Seconds live_edge(Date date) const {
+    return on_air(date) - block_length() - kTimeToStore - kLiveLead;
+  }
+  bool is_growing(Date date) const { return live_edge(date) < time_of(extent.last()); }
+  FrameIndex last_playable(Date date) const {
+    return is_growing(date) ? frame_at(std::max(live_edge(date), 0.0)) : extent.last();
+  }
+
   bool operator==(const Timeline&) const = default;
 
+  // From a block's last frame on the air until servers have synced it: for a recorder to read and
+  // pack it, and for two disks.
+  static constexpr Seconds kTimeToStore = 1.25;
+  // A box's lead, and as much as its picture may gain before its node follows it.
+  static constexpr Seconds kLiveLead = 2.25;
+
  private:
+  static constexpr std::chrono::years kEver{140};  // a Duration holds twice that
   // Far past any real film, yet block numbers fit 32 bits and its length fits a Duration.
   static constexpr FrameIndex kMostBlocks = 1 << 26;
   static constexpr Seconds kShortestBlock = 0.001;

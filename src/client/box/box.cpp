@@ -38,6 +38,10 @@ Title title_of(const wire::Description& description) {
       .timeline = {{description.frames_per_block(), description.rate_num(), description.rate_den()},
                    {.end = description.frames()}},
       .audio_tracks = {description.audio_tracks().begin(), description.audio_tracks().end()}};
+  if (description.has_live_since_ms()) {
+    title.timeline.extent.live_since.emplace(
+        std::chrono::milliseconds(description.live_since_ms()));
+  }
   title.retired = description.retired();
   for (const wire::Description::Audio& track : description.audio_traits()) {
     title.audio_traits.push_back(AudioTraits::read(track));
@@ -350,6 +354,10 @@ const Title* Box::title() const {
 
 FrameIndex Box::position(Time now) const {
   return impl_->playback() ? impl_->playback()->position(now) : 0;
+}
+
+std::optional<FrameIndex> Box::live_edge(Time now) const {
+  return impl_->playback() ? impl_->playback()->live_edge(now) : std::nullopt;
 }
 
 std::vector<Address> Box::access_nodes() const { return impl_->hub().addresses(); }

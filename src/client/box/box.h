@@ -14,6 +14,8 @@ namespace kvod::box {
 
 inline constexpr int kMinScanSpeed = 2;
 inline constexpr int kMaxScanSpeed = 32;
+// For `open` and `jump`. A film that is not being recorded then opens at its beginning.
+inline constexpr FrameIndex kLiveEdge = std::numeric_limits<FrameIndex>::max();
 
 // How long this machine has been suspended since it booted. The steady clock does not count that.
 Duration time_suspended();
@@ -100,8 +102,9 @@ class Box final : public wire::Endpoint {
   void reopen(Time now, Reopening reopening, std::optional<FrameIndex> frame,
               Opening opening = Opening::kChosen);
 
-  // Controls do nothing unless the viewer is admitted. Positions are clamped to the film. A pause
-  // takes effect at once; the others when their first frame is ready, unless overtaken.
+  // Controls do nothing unless the viewer is admitted. Positions are clamped to the film, or
+  // to its live edge, from which a scan too plays on. A pause takes effect at once; the others when
+  // their first frame is ready, unless overtaken.
   void play(Time now);
   void pause(Time now);
   void scan(Time now, int speed);      // 2 to 32, either sign; throws Error otherwise
@@ -153,6 +156,8 @@ class Box final : public wire::Endpoint {
   Time retry_at() const;
   const Title* title() const;           // null until it is described
   FrameIndex position(Time now) const;  // the frame on the screen
+  // The furthest frame that it could play now, while the programme is being recorded.
+  std::optional<FrameIndex> live_edge(Time now) const;
   Counters counters() const;
   // Home first, as the nodes last told it: worth storing, as Options::access_nodes after a reboot.
   std::vector<Address> access_nodes() const;

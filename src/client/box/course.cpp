@@ -16,6 +16,19 @@ Duration period(const Course& scan) {
   return to_duration(stride(scan) * scan.timeline->block_length() / std::abs(scan.speed));
 }
 
+int last_before_the_end(const Course& scan) {
+  const BlockIndex left = scan.timeline->blocks() - 1 - scan.timeline->block_of(scan.frame);
+  return static_cast<int>(left / stride(scan) + kRounding);
+}
+
+// The edge moves on at normal speed meanwhile.
+int last_before_the_edge(const Course& scan) {
+  if (!scan.live_edge) return std::numeric_limits<int>::max();
+  const Seconds behind =
+      scan.timeline->time_of(std::max<FrameIndex>(*scan.live_edge - scan.frame, 0));
+  return static_cast<int>(behind / (scan.speed - 1) / to_seconds(period(scan)));
+}
+
 }  // namespace
 
 Piece Course::picture(int number) const {
@@ -34,7 +47,11 @@ int Course::picture_number(Time now) const {
 int Course::last_picture() const {
   const BlockIndex first = timeline->block_of(frame);
   if (speed < 0) return static_cast<int>(std::ceil(first / stride(*this) - kRounding));
-  return static_cast<int>((timeline->blocks() - 1 - first) / stride(*this) + kRounding);
+  return std::min(last_before_the_end(*this), last_before_the_edge(*this));
+}
+
+bool Course::meets_live_edge() const {
+  return speed > 1 && last_before_the_edge(*this) < last_before_the_end(*this);
 }
 
 void Course::add_needs(FrameIndex next, Time until, Needs& needs) const {

@@ -18,6 +18,7 @@ struct Course {
   FrameIndex frame = 0;
   Time start;
   int speed = 1;
+  std::optional<FrameIndex> live_edge;  // at `start`
 
   Time due(FrameIndex later) const { return start + to_duration(timeline->time_of(later - frame)); }
   FrameIndex frame_due(Time now) const {
@@ -29,6 +30,7 @@ struct Course {
   Time picture_due(int number) const;
   int picture_number(Time now) const;
   int last_picture() const;
+  bool meets_live_edge() const;  // before the film's end
 
   // What is due by `until`, from frame `next` on in play, and from picture `next` on in a scan.
   void add_needs(FrameIndex next, Time until, Needs& needs) const;

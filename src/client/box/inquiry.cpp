@@ -86,6 +86,7 @@ std::optional<Inquiry::Failure> Inquiry::advance(Time now, Uplink& uplink) {
   wire::FromBox message;
   message.mutable_describe()->set_title(title_);
   message.mutable_describe()->set_id(raw(id_));
+  message.mutable_describe()->set_plays_live(true);
   const std::size_t turn = std::max(++tries_, kTriesForHome) - kTriesForHome;
   uplink.send(nodes_[turn % nodes_.size()], message);
   next_ = now + std::clamp((now - began_) / 16, kRepeat, kSlowRepeat);

@@ -21,8 +21,10 @@ struct Command {
   // The first frame that it will present: for a scan a key frame. For a pause, the next one due.
   FrameIndex frame = 0;
   int speed = 1;
-  // The box's own play, after a scan has reached the start or an interruption has ended.
+  // The box's own play, after a scan has reached the start or an interruption has ended; or its own
+  // seek, after a scan has reached the live edge.
   bool automatic = false;
+  bool lands_live = false;  // a seek that the live edge has cut short
 };
 
 // Frames of one block that were presented one after another, or one picture of a scan.

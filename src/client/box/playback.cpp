@@ -26,7 +26,9 @@ constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 6> kStops{
 
 wire::Mode mode_of(Phase phase) {
   if (phase == Phase::kPlaying) return wire::PLAY;
-  return phase == Phase::kScanning || phase == Phase::kRewound ? wire::SCAN : wire::PAUSE;
+  return phase == Phase::kScanning || phase == Phase::kRewound || phase == Phase::kCaughtUp
+             ? wire::SCAN
+             : wire::PAUSE;
 }
 
 }  // namespace
@@ -63,7 +65,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
 
 void Playback::ask_admission(Time now, FrameIndex frame) {
   stage_ = Stage::kAsking;
-  playout_.cue(clamp(frame));
+  playout_.cue(seek_to(now, frame == kLiveEdge && !live_edge(now) ? 0 : frame).frame);
   waiting_.add({.frame = playout_.next()}, numbers_);
   roaming_.emplace(now, hub_, node_, id_, uplink_, [this] { return make_want(); });
 }
@@ -366,7 +368,8 @@ void Playback::fetch(Time now) {
   }
   if (granted != nullptr) {
     // The old feed has been given up, and the picture lives on what is left of it.
-    const Course course{&timeline, granted->command.frame, now, granted->command.speed};
+    const Course course{&timeline, granted->command.frame, now, granted->command.speed,
+                        live_edge(now)};
     course.add_needs(course.speed == 1 ? course.frame : 0, now + Intake::kHorizon, needs);
   } else if (!breaker_.resting()) {
     playout_.add_needs(now, Intake::kHorizon, needs);
@@ -408,6 +411,12 @@ wire::Tally Playback::tally() const {
 auth::WallTime Playback::date(Time now) const {
   const auto since_1970 = std::chrono::milliseconds(saver_.clock().date_of(now));
   return auth::WallTime(std::chrono::floor<std::chrono::seconds>(since_1970));
+}
+
+std::optional<FrameIndex> Playback::live_edge(Time now) const {
+  const Date date{std::chrono::milliseconds(saver_.clock().date_of(now))};
+  if (!title_.timeline.is_growing(date)) return std::nullopt;
+  return title_.timeline.last_playable(date);
 }
 
 wire::Harm Playback::harm() const {
@@ -501,6 +510,7 @@ State Playback::state() const {
       return State::kPaused;
     case Phase::kScanning:
     case Phase::kRewound:
+    case Phase::kCaughtUp:
       return State::kScanning;
     case Phase::kInterrupted:
       return State::kInterrupted;

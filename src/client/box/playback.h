@@ -77,6 +77,7 @@ class Playback {
   const std::optional<Inquiry::Failure>& refusal() const { return refusal_; }  // by a node
   const Title& title() const { return title_; }
   FrameIndex position(Time now) const { return playout_.on_screen(now); }
+  std::optional<FrameIndex> live_edge(Time now) const;
   auth::WallTime date(Time now) const;  // by the cluster's clock
   Counters counters() const;
 
@@ -100,6 +101,7 @@ class Playback {
   void borrow_ahead();
   void keep(Time now, const wire::BlockRef& block);
 
+  Command seek_to(Time now, FrameIndex frame) const;
   void obey(Time now, CommandKind kind);  // at once
   void issue(Time now, const Command& command);
   Command announce(Time now, Command command);

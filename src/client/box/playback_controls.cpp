@@ -77,7 +77,15 @@ FrameIndex Playback::origin() const { return waiting_.target().value_or(playout_
 
 void Playback::jump(Time now, FrameIndex to) {
   note_control(now);
-  issue(now, {.kind = CommandKind::kSeek, .frame = clamp(to)});
+  issue(now, seek_to(now, to));
+}
+
+Command Playback::seek_to(Time now, FrameIndex frame) const {
+  const std::optional<FrameIndex> edge = live_edge(now);
+  const bool lands_live = edge && frame >= *edge;
+  return {.kind = CommandKind::kSeek,
+          .frame = lands_live ? *edge : clamp(frame),
+          .lands_live = lands_live};
 }
 
 void Playback::bookmark(Time now) {
@@ -183,7 +191,7 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
     }
   }
   if (alone) keeper_.left_alone();
-  playout_.begin(now, command);
+  playout_.begin(now, command, live_edge(now));
 }
 
 // When a picture comes back, a viewer who has had none for long may be at another screen.
@@ -283,6 +291,11 @@ void Playback::follow_playout(Time now) {
   if (waiting_.withheld() && !withholds(now)) waiting_.ask(demand(now));
   if (playout_.phase() == Phase::kRewound && waiting_.empty()) {
     issue(now, {.kind = CommandKind::kPlay, .frame = 0, .automatic = true});
+  }
+  if (playout_.phase() == Phase::kCaughtUp && waiting_.empty()) {
+    Command seek = seek_to(now, kLiveEdge);
+    seek.automatic = true;
+    issue(now, seek);
   }
   if (playout_.phase() == Phase::kHeld && !playout_.awaits_decoder() && waiting_.empty()) {
     start_over(now, {.frame = playout_.next(), .automatic = true});

@@ -104,12 +104,12 @@ void Playout::stop(Time now) {
   phase_ = Phase::kPaused;
 }
 
-void Playout::begin(Time now, const Command& command) {
+void Playout::begin(Time now, const Command& command, std::optional<FrameIndex> live_edge) {
   const bool goes_on = command.automatic && course_.speed == 1 && command.frame == next_;
   next_ = command.frame;
   if (command.kind == CommandKind::kPause) return;
   phase_ = command.kind == CommandKind::kScan ? Phase::kScanning : Phase::kPlaying;
-  course_ = {&timeline_, command.frame, now, command.speed};
+  course_ = {&timeline_, command.frame, now, command.speed, live_edge};
   next_picture_ = 0;
   scanned_at_ = now;
   if (screen_ && goes_on) {
@@ -237,11 +237,13 @@ void Playout::scan(Time now) {
   }
   // It does not end unseen. If its last picture never comes, that is an interruption.
   if (next_picture_ <= last) return;
-  if (course_.speed > 0 && course_.picture_number(now) > last) phase_ = Phase::kEnded;
-  if (course_.speed < 0) {
-    stop(now);
-    phase_ = Phase::kRewound;
+  if (course_.speed > 0 && course_.picture_number(now) <= last) return;
+  if (course_.speed > 0 && !course_.meets_live_edge()) {
+    phase_ = Phase::kEnded;
+    return;
   }
+  stop(now);
+  phase_ = course_.speed < 0 ? Phase::kRewound : Phase::kCaughtUp;
 }
 
 void Playout::present(const ClientBuffer::Slot& slot, FrameIndex first, FrameIndex last,
@@ -325,8 +327,8 @@ bool Playout::over() const {
 }
 
 FrameIndex Playout::place() const {
-  const bool still =
-      phase_ == Phase::kWaiting || phase_ == Phase::kPaused || phase_ == Phase::kRewound;
+  const bool still = phase_ == Phase::kWaiting || phase_ == Phase::kPaused ||
+                     phase_ == Phase::kRewound || phase_ == Phase::kCaughtUp;
   if (!screen_ || still) return std::min(next_, timeline_.extent.last());
   if (!screen_->named()) return screen_->first();
   if (course_.speed != 1) return screen_->seen();

@@ -20,7 +20,8 @@ class Playout {
     kHeld,  // the decoder has taken nothing for so long that the node should stop sending
     kPaused,
     kScanning,
-    kRewound,  // a scan has reached the start
+    kRewound,   // a scan has reached the start
+    kCaughtUp,  // or the live edge
     kInterrupted,
     kEnded,
   };
@@ -45,7 +46,7 @@ class Playout {
   bool ready(Time now, const Command& command, const Reception& reception, Feed feed = {}) const;
   // Ends whatever governs the picture; `begin` then hands it to the command.
   void stop(Time now);
-  void begin(Time now, const Command& command);
+  void begin(Time now, const Command& command, std::optional<FrameIndex> live_edge = {});
   // Goes on from kHeld, with all that the decoder has.
   void go_on(Time now);
   void showing(Time now, FrameIndex frame);

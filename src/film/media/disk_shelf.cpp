@@ -19,6 +19,13 @@ bool DiskShelf::holds(TitleId title) const {
   return known->second;
 }
 
+bool DiskShelf::awaits(const wire::BlockName& name) const {
+  const Title* title = directory_.find(name.title);
+  if (title == nullptr || !title->timeline.extent.live_since) return false;
+  const Date date = floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
+  return name.index >= title->timeline.blocks_stored(date);
+}
+
 void DiskShelf::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
   const auto answer = [this, done = std::move(done)](wire::BlockRef block) {
     post_([alive = std::weak_ptr(alive_), done, block = std::move(block)](Time now) {

@@ -24,6 +24,7 @@ class DiskShelf final : public Shelf {
   void directory_changed() { holds_generated_.clear(); }
 
   bool holds(TitleId title) const override;
+  bool awaits(const wire::BlockName& name) const override;
   void read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) override;
 
  private:

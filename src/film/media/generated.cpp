@@ -107,6 +107,7 @@ Title make_title(const CatalogSpec& spec, int rank) {
   for (std::uint8_t& byte : title.key) byte = random.next();
   title.film_id = title.name;
   if (rank <= std::ssize(spec.copies)) title.copies = spec.copies[rank - 1];
+  if (spec.live_since.contains(rank)) title.timeline.extent.live_since = spec.live_since.at(rank);
   return title;
 }
 

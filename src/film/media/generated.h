@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "base/core/title.h"
 #include "protocol/wire/block.h"
 
@@ -14,7 +16,8 @@ struct CatalogSpec {
   int bitrate_kbps = 6000;
   int fps = 25;
   std::uint64_t seed = 1;
-  std::vector<int> copies;  // of the first titles, by rank
+  std::vector<int> copies;         // of the first titles, by rank
+  std::map<int, Date> live_since;  // by rank, for programmes that are being recorded
 };
 
 // Films that are made as they are read. Every process that has the same spec has the same films,

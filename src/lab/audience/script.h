@@ -24,12 +24,13 @@ struct Visit {
 
 struct Action {
   enum class Kind : std::uint8_t {
-    kOpen,  // at the position `seconds`; the seat then waits for admitted() or refused()
+    kOpen,  // at `seconds`, or a live edge before that; the seat then waits for admitted() or
+            // refused()
     kPause,
     kPlay,  // ends a pause or a scan, even a scan that has reached the start and plays already
     kScan,  // at `speed`
-    kSkip,  // by `seconds`, which the driver clamps to the film
-    kJump,  // to the position `seconds`
+    kSkip,  // by `seconds`, which the driver clamps to the film or its live edge
+    kJump,  // to the position `seconds`, or a live edge before that
     kBookmark,
     kReboot,  // the seat then waits for admitted()
     kQuit,    // the seat moves on to its next visit at once, so read visit() before take()

@@ -29,7 +29,8 @@ Seat::Seat(const Audience& audience, SeatIndex index)
   visit_.home = audience.home_of(index);
   begin_visit(index);
   next_at_ = spec().arrive(random_);
-  start_ = spec().start == AudienceSpec::Start::kSpread ? random_.between(0, film_length())
+  const Seconds recorded = std::min(film_length(), timeline().live_edge(to_date(next_at_)));
+  start_ = spec().start == AudienceSpec::Start::kSpread ? random_.between(0, recorded)
                                                         : spec().start_at(random_);
   follow_replay(0);
 }
@@ -129,8 +130,12 @@ void Seat::watch(Seconds now) {
 Action Seat::open(Seconds now) {
   state_ = State::kWaiting;
   const bool first_in_seat = visit_.viewer < audience_->seats();
-  const bool live = first_in_seat && spec().start == AudienceSpec::Start::kTogether;
-  return {Action::Kind::kOpen, clamp_to_film(live ? now : start_)};
+  if (spec().start == AudienceSpec::Start::kLive) {
+    return {Action::Kind::kOpen,
+            timeline().is_growing(to_date(now)) ? clamp_to_film(film_length()) : 0};
+  }
+  const bool together = first_in_seat && spec().start == AudienceSpec::Start::kTogether;
+  return {Action::Kind::kOpen, clamp_to_film(together ? now : start_)};
 }
 
 Action Seat::begin_control(Seconds now, const ControlSpec& control) {

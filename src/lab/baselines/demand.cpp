@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "lab/audience/live.h"
+
 namespace kvod::lab {
 namespace {
 
@@ -16,12 +18,13 @@ class Walk {
   void run() {
     const Seconds end = audience_.scenario().duration;
     while (true) {
-      const Seconds edge = reaches_edge_at();
+      const std::optional<Seconds> to_live = time_to_live_edge(timeline(), position_, speed_, now_);
+      const Seconds edge = to_live ? now_ + *to_live : reaches_edge_at();
       move_to(std::min({seat_.due(), edge, end}));
       if (now_ >= end) return;
       if (now_ < edge) {
         act();
-      } else if (speed_ < 0) {
+      } else if (speed_ < 0 || to_live) {
         speed_ = 1;
       } else {
         speed_ = 0;
@@ -31,7 +34,8 @@ class Walk {
   }
 
  private:
-  Seconds length() const { return audience_.catalog()[seat_.visit().title].timeline.length(); }
+  const Timeline& timeline() const { return audience_.catalog()[seat_.visit().title].timeline; }
+  Seconds length() const { return timeline().length(); }
 
   Seconds reaches_edge_at() const {
     if (speed_ == 0) return Seat::kNotDue;
@@ -55,6 +59,7 @@ class Walk {
     using enum Action::Kind;
     if (action.kind == kOpen || action.kind == kJump) position_ = action.seconds;
     if (action.kind == kSkip) position_ = std::clamp(position_ + action.seconds, 0.0, length());
+    position_ = std::min(position_, timeline().live_edge(to_date(now_)));
     if (action.kind == kOpen || action.kind == kReboot) seat_.admitted(now_);
     speed_ = action.kind == kPause || action.kind == kQuit ? 0 : 1;
     if (action.kind == kScan) speed_ = action.speed;

@@ -26,6 +26,18 @@ TEST_F(Check, OrderNamesTheViewerAndASkippedFrame) {
   EXPECT_THAT(verdict().to_string(), HasSubstr("viewer 7, frame 100: skipped"));
 }
 
+TEST_F(Check, OrderCatchesAFrameThatHadNotBeenOnTheAir) {
+  const auto broken_if_begun_at = [&](Seconds began) {
+    recording.viewers.clear();
+    Timeline programme = Story::kFilm;
+    programme.extent.live_since = to_date(began);
+    Story(recording, 8).note(Open{"film-1", 0, programme}).note(Admitted{0}).play(4).close();
+    return broken();
+  };
+  EXPECT_EQ(broken_if_begun_at(-4), "");
+  EXPECT_EQ(broken_if_begun_at(0), "order");
+}
+
 TEST_F(Check, OrderCatchesARepeatedFrame) {
   viewer.open(0).play(4).move_by(-1).play(4).close();
   EXPECT_EQ(broken(), "order");

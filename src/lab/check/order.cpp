@@ -116,6 +116,7 @@ class Order {
     if (run != nullptr && (run->first < 0 || clamped(run->last) != run->last)) {
       broken(line.t, run->last, "the film has no such frame");
     }
+    if (run != nullptr) check_recorded(run->t_last, run->last);
     if (stretch.mode == Mode::kScan) {
       if (run != nullptr) check_scan(stretch, line, *run);
     } else if (stretch.mode == Mode::kPause) {
@@ -124,6 +125,13 @@ class Order {
       check_next(line.t, gap->first, gap->first + gap->count - 1, gap->count);
     } else if (run != nullptr) {
       check_next(line.t, run->first, run->last, run->count);
+    }
+  }
+
+  void check_recorded(Seconds t, FrameIndex frame) {
+    const Seconds whole_at = timeline_.start_of(timeline_.block_of(frame) + 1);
+    if (timeline_.on_air(to_date(t)) < std::min(whole_at, timeline_.length())) {
+      broken(t, frame, "presented before its block had been on the air");
     }
   }
 

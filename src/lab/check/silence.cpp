@@ -37,8 +37,8 @@ void check_setbacks(std::span<const Beat> beats, Findings& findings) {
   }
 }
 
-// A scan that has come to an end of the film has no more pictures to show. If a command waits then,
-// the last one stays up, and `refusal` judges the wait.
+// A scan that has come to an end or the live edge has no more pictures to show. If a command waits
+// then, the last one stays up, and `refusal` judges the wait.
 bool waits_at_an_end(const Session& session, const Stretch& scan, Seconds t) {
   if (scan.mode != Stretch::Mode::kScan || scan.picture.empty()) return false;
   const auto* run = std::get_if<Frames>(&scan.picture.back().event);
@@ -47,7 +47,8 @@ bool waits_at_an_end(const Session& session, const Stretch& scan, Seconds t) {
   const FrameIndex last = run != nullptr ? run->last : gap->first;
   const Timeline& timeline = session.timeline;
   const FrameIndex step = timeline.frames_per_block + timeline.frame_at(scan.speed * kScanPeriod);
-  if (scan.speed < 0 ? last > 0 : last + step < timeline.extent.end) return false;
+  const FrameIndex furthest = timeline.last_playable(to_date(scan.picture.back().t));
+  if (scan.speed < 0 ? last > 0 : last + step <= furthest) return false;
   return std::ranges::any_of(session.requests, [&](const Request& request) {
     return request.t <= t && request.settled_at >= t;
   });

@@ -21,14 +21,15 @@ using ViewerNumber = std::uint64_t;
 
 struct Open {
   std::string title;
-  std::optional<FrameIndex> frame;  // absent: resume from the store
-  std::optional<Timeline> timeline;
+  std::optional<FrameIndex> frame;   // absent: resume from the store
+  std::optional<Timeline> timeline;  // its dates count from the run's start
   double line_loss = 0;
   Seconds round_trip = 0;  // at most, from the box to a server and back
   bool multicast = true;   // whether its line carries any
   std::optional<std::uint64_t> title_id;
   bool lies = false;     // to its node, which then owes it nothing
   bool verifies = true;  // every byte; otherwise only each packet's header, order and time
+  std::optional<FrameIndex> live_frame;  // that was on the air, if it begins at the live edge
 };
 
 struct Admitted {
@@ -47,6 +48,7 @@ struct Command {
   Kind kind = Kind::kPlay;
   std::optional<FrameIndex> frame;
   int speed = 1;
+  std::optional<FrameIndex> live_frame;  // as in Open
 };
 inline constexpr std::array<std::string_view, 4> kCommandKinds = {"play", "pause", "scan", "seek"};
 

@@ -56,8 +56,8 @@ class Fields {
   }
   Seconds time(std::string_view key) const { return within(key, -kMostSeconds, kMostSeconds); }
   FrameIndex frames(std::string_view key) const { return within(key, -kMostFrames, kMostFrames); }
-  std::optional<FrameIndex> frame_or_null() const {
-    return has("frame") ? std::optional(frames("frame")) : std::nullopt;
+  std::optional<FrameIndex> frame_or_null(std::string_view key = "frame") const {
+    return has(key) ? std::optional(frames(key)) : std::nullopt;
   }
 
   // A string, or a number written out.
@@ -99,11 +99,13 @@ Open read_open(const Fields& line) {
   open.lies = line.find<bool>("lies").value_or(false);
   open.verifies = line.find<bool>("verifies").value_or(true);
   open.title_id = line.find<std::uint64_t>("title_id");
+  open.live_frame = line.frame_or_null("live_frame");
   const auto small = [&](std::string_view key) {
     return static_cast<std::int32_t>(line.within<std::int64_t>(key, 1, 1 << 20));
   };
   if (line.has("film_frames")) {
-    const Extent extent{.end = line.frames("film_frames")};
+    Extent extent{.end = line.frames("film_frames")};
+    if (line.has("began_s")) extent.live_since = to_date(line.time("began_s"));
     open.timeline.emplace(
         Timeline{{small("key_every"), small("rate_num"), small("rate_den")}, extent});
   }
@@ -120,7 +122,8 @@ std::optional<Event> read_event(std::string_view name, const Fields& line) {
   if (name == "saved") return Saved{id()};
   if (name == "command") {
     return Command{id(), line.choice<Command::Kind>("kind", kCommandKinds), line.frame_or_null(),
-                   line.has("speed") ? static_cast<int>(line.within("speed", -1e3, 1e3)) : 1};
+                   line.has("speed") ? static_cast<int>(line.within("speed", -1e3, 1e3)) : 1,
+                   line.frame_or_null("live_frame")};
   }
   if (name == "effect") return Effect{id()};
   if (name == "gap") return Gap{line.frames("first"), line.frames("count"), line.text("reason")};

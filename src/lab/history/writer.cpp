@@ -35,7 +35,9 @@ class Fields {
     if (const std::optional<Timeline>& film = open.timeline) {
       add(R"(,"film_frames":{},"key_every":{},"rate_num":{},"rate_den":{})", film->extent.end,
           film->frames_per_block, film->rate_num, film->rate_den);
+      if (film->extent.live_since) add(R"(,"began_s":{:.3f})", -film->on_air(Date{}));
     }
+    if (open.live_frame) add(R"(,"live_frame":{})", *open.live_frame);
   }
   void operator()(const Admitted& admitted) {
     add(R"("admitted","frame":{},"bookmarks":[{}],"node":"access:{}")", or_null(admitted.frame),
@@ -47,6 +49,7 @@ class Fields {
   void operator()(const Command& command) {
     add(R"("command","id":{},"kind":"{}","frame":{},"speed":{})", command.id,
         kCommandKinds[raw(command.kind)], or_null(command.frame), command.speed);
+    if (command.live_frame) add(R"(,"live_frame":{})", *command.live_frame);
   }
   void operator()(const Effect& effect) { add(R"("effect","id":{})", effect.id); }
   void operator()(const Frames& run) {

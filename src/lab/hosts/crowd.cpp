@@ -111,6 +111,9 @@ bool play_crowd(const std::filesystem::path& scenario_file, std::vector<std::str
   Scenario scenario = load_scenario(scenario_file, settings);
   refuse_history(scenario);
   if (!scenario.faults.empty()) throw UsageError("fault: only `kvod run` can make faults");
+  if (!scenario.catalog.live_since.empty()) {
+    throw UsageError("catalog.live: only `kvod run` can put a generated film on the air");
+  }
   scenario.catalog = generated;
   scenario.cluster.server_streams = budgets.server_streams;
   scenario.cluster.access_streams = budgets.access_streams;

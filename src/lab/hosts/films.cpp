@@ -37,6 +37,17 @@ std::vector<Title> ranked_catalog(const Scenario& scenario, const cluster::Clust
   return titles;
 }
 
+void put_on_air(const Scenario& scenario, const cluster::Cluster& cluster, Date start) {
+  if (scenario.catalog.live_since.empty()) return;
+  const media::GeneratedCatalog films(scenario.catalog);
+  store::Catalog catalog(cluster::store_config(cluster));
+  for (const auto& [rank, since] : scenario.catalog.live_since) {
+    Title title = films.titles().at(rank - 1);
+    title.timeline.extent.live_since = since + start.time_since_epoch();
+    catalog.publish(title);
+  }
+}
+
 history::Facts facts_of_run(const Scenario& scenario, const cluster::Cluster& cluster,
                             const std::vector<Title>& catalog) {
   Directory directory = cluster.directory();

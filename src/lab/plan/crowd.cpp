@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "lab/audience/live.h"
+
 namespace kvod::lab::plan {
 
 using sharing::Mode;
@@ -37,15 +39,20 @@ Seconds Crowd::position_of(const Viewer& viewer, Seconds now) const {
   const Motion& motion = viewer.motion;
   const Timeline& timeline = title_of(viewer).timeline;
   const Seconds position = motion.position + motion.speed * std::max(0.0, now - motion.since);
-  const FrameIndex frame = timeline.extent.clamp(timeline.frame_at(position));
+  const FrameIndex frame = timeline.extent.clamp(
+      timeline.frame_at(std::min(position, timeline.live_edge(to_date(now)))));
   return motion.mode == Mode::kScan ? timeline.start_of(timeline.block_of(frame))
                                     : timeline.time_of(frame);
 }
 
-// When the picture reaches either end of the film.
+// When the picture reaches either end of the film, or a scan the live edge.
 Seconds Crowd::motion_ends_at(const Viewer& viewer) const {
   const Motion& motion = viewer.motion;
   if (!viewer.admitted || motion.speed == 0 || (motion.speed < 0 && viewer.wanted)) return kForever;
+  if (const std::optional<Seconds> to_live = time_to_live_edge(
+          title_of(viewer).timeline, motion.position, motion.speed, motion.since)) {
+    return viewer.wanted ? kForever : motion.since + *to_live;
+  }
   const Seconds end = motion.speed > 0 ? title_of(viewer).timeline.length() : 0;
   return motion.since + (end - motion.position) / motion.speed;
 }
@@ -96,16 +103,28 @@ void Crowd::advance(Nodes& nodes) {
 void Crowd::on_timer(Nodes& nodes, Viewer& viewer, Seconds now) {
   if (viewer.seat.due() < motion_ends_at(viewer)) return act(nodes, viewer, now);
   if (viewer.motion.speed < 0) return command(nodes, viewer, {Mode::kPlay, 0, 1}, now);
+  const Motion& motion = viewer.motion;
+  if (time_to_live_edge(title_of(viewer).timeline, motion.position, motion.speed, motion.since)) {
+    return command(nodes, viewer, play_from(viewer, kForever, now), now);
+  }
   close(nodes, viewer, now);
   viewer.seat.ended(now);
 }
 
+Crowd::Motion Crowd::play_from(const Viewer& viewer, Seconds position, Seconds now) const {
+  const Timeline& timeline = title_of(viewer).timeline;
+  const Seconds furthest = furthest_position(timeline, now);
+  return {.mode = Mode::kPlay,
+          .position = std::clamp(position, 0.0, furthest),
+          .speed = 1,
+          .lands_live = timeline.is_growing(to_date(now)) && position >= furthest};
+}
+
 void Crowd::act(Nodes& nodes, Viewer& viewer, Seconds now) {
   const Seconds here = viewer.wanted ? viewer.wanted->position : position_of(viewer, now);
-  const Seconds last = title_of(viewer).timeline.time_of(title_of(viewer).timeline.extent.last());
   const Action action = viewer.seat.take(now);
   const auto play = [&](Seconds position) {
-    command(nodes, viewer, {Mode::kPlay, std::clamp(position, 0.0, last), 1}, now);
+    command(nodes, viewer, play_from(viewer, position, now), now);
   };
   switch (action.kind) {
     case Action::Kind::kOpen:
@@ -172,7 +191,7 @@ void Crowd::open(Nodes& nodes, Viewer& viewer, Seconds position, Standing standi
   viewer.node = live_node(nodes, viewer);
   viewer.box = {};
   viewer.motion = {};
-  viewer.wanted = {Mode::kPlay, position, 1};
+  viewer.wanted = play_from(viewer, position, now);
   viewer.opening = true;
   viewer.newcomer = standing == Standing::kNewcomer;
   viewer.asked_at = now;

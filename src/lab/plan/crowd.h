@@ -36,6 +36,7 @@ class Crowd {
     Seconds position = 0;
     int speed = 0;
     Seconds since = 0;
+    bool lands_live = false;
   };
 
   struct Viewer {
@@ -82,6 +83,7 @@ class Crowd {
   void act(Nodes& nodes, Viewer& viewer, Seconds now);
   void open(Nodes& nodes, Viewer& viewer, Seconds position, sharing::Standing standing,
             Seconds now);
+  Motion play_from(const Viewer& viewer, Seconds position, Seconds now) const;
   void command(Nodes& nodes, Viewer& viewer, Motion motion, Seconds now);
   void close(Nodes& nodes, Viewer& viewer, Seconds now);
   void move(Nodes& nodes, Viewer& viewer, int node, sharing::Standing standing, Seconds now);

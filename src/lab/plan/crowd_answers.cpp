@@ -148,6 +148,10 @@ void Crowd::end_wait(Viewer& viewer, Seconds until) {
   if (report_.tally.measures(viewer.asked_at)) {
     Distribution& times = viewer.opening ? report_.tally.start_ms : report_.tally.control_ms;
     times.add((until - viewer.asked_at) * 1000);
+    if (viewer.wanted->lands_live) {
+      const Seconds on_air = title_of(viewer).timeline.on_air(to_date(until));
+      report_.tally.behind_live_ms.add((on_air - viewer.wanted->position) * 1000);
+    }
   }
   if (!viewer.opening) docket_.waited(party_of(viewer), viewer.asked_at, until);
   waiting_.erase({viewer.asked_at, &viewer});

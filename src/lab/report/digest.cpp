@@ -38,11 +38,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, values)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Distribution, buckets, count, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     Tally, measure_from, measure_until, viewers, sessions_refused, start_ms, control_ms, save_ms,
-    scan_fps_min, frames_presented, frames_unverified, gap_frames, stall_ms, interrupted,
-    line_overruns, server_streams, interaction_streams, plant_streams, plant_repair_streams,
-    server_feedback, access_feedback, cpu_cores, synch_buffer_peak, merges, merges_failed, merge_s,
-    moves, plant_joins, server_reserved, core_groups, core_joins, plant_groups_peak,
-    flash_read_streams, flash_written, departures)
+    behind_live_ms, scan_fps_min, frames_presented, frames_unverified, gap_frames, stall_ms,
+    interrupted, line_overruns, server_streams, interaction_streams, plant_streams,
+    plant_repair_streams, server_feedback, access_feedback, cpu_cores, synch_buffer_peak, merges,
+    merges_failed, merge_s, moves, plant_joins, server_reserved, core_groups, core_joins,
+    plant_groups_peak, flash_read_streams, flash_written, departures)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, evidence, tally)
 
 Digest Digest::load(const std::filesystem::path& file) {

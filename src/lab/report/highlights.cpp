@@ -52,6 +52,7 @@ std::vector<Highlight> highlights(const Report& report) {
   add_latency(all, "Start", tally.start_ms);
   add_latency(all, "Controls", tally.control_ms);
   add_latency(all, "Failover", report.failover_ms());
+  if (tally.behind_live_ms.count > 0) add_latency(all, "Behind live", tally.behind_live_ms);
   add_latency(all, "Saves", tally.save_ms);
   if (report.has_boxes()) {
     all.push_back(

@@ -38,6 +38,17 @@ void measure_waits(const Session& session, Tally& tally) {
   }
 }
 
+void measure_age(const Session& session, const Stretch& stretch, Tally& tally) {
+  const bool lands_live = stretch.request
+                              ? session.requests[*stretch.request].command.live_frame.has_value()
+                              : &stretch == &session.stretches.front() && session.open.live_frame;
+  const std::optional<Seconds> shown = stretch.first_frame_at();
+  const Timeline& timeline = session.timeline;
+  if (!lands_live || !shown || !timeline.extent.live_since || !tally.measures(*shown)) return;
+  const Seconds position = timeline.time_of(stretch.asked.value_or(0));
+  tally.behind_live_ms.add((timeline.on_air(to_date(*shown)) - position) * 1000);
+}
+
 // A save that is never acknowledged waits until a later position is, or the session ends.
 void measure_saves(const Session& session, Tally& tally) {
   Seconds superseded_at = session.ended_at;
@@ -111,6 +122,7 @@ void measure(const Session& session, Tally& tally) {
   measure_nodes(session, tally);
   for (const Stretch& stretch : session.stretches) {
     measure_picture(session, stretch, tally);
+    measure_age(session, stretch, tally);
     if (stretch.mode == Stretch::Mode::kInterrupted) {
       tally.interrupted += std::max(0.0, std::min(stretch.until, tally.measure_until) -
                                              std::max(stretch.from, tally.measure_from));

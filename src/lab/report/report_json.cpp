@@ -92,6 +92,7 @@ void add_playback(const Report& report, Json& json) {
   json["start_ms"] = quantiles(tally.start_ms);
   json["control_ms"] = quantiles(tally.control_ms);
   json["failover_ms"] = from_boxes(quantiles(report.failover_ms()));
+  json["behind_live_ms"] = quantiles(tally.behind_live_ms);
   json["scan_fps_min"] = tally.scan_fps_min ? Json(rounded(*tally.scan_fps_min)) : Json();
   json["frames_presented"] = from_boxes(tally.frames_presented);
   json["verified_share"] = from_boxes(tally.verified_share());

@@ -43,8 +43,8 @@ void Tally::merge(const Tally& other) {
         &Tally::flash_read_streams}) {
     (this->*series).merge(other.*series);
   }
-  for (const auto distribution :
-       {&Tally::start_ms, &Tally::control_ms, &Tally::save_ms, &Tally::stall_ms, &Tally::merge_s}) {
+  for (const auto distribution : {&Tally::start_ms, &Tally::control_ms, &Tally::save_ms,
+                                  &Tally::stall_ms, &Tally::merge_s, &Tally::behind_live_ms}) {
     (this->*distribution).merge(other.*distribution);
   }
   for (const auto count : {&Tally::sessions_refused, &Tally::frames_presented,

@@ -30,6 +30,7 @@ struct Tally {
   Distribution start_ms;
   Distribution control_ms;
   Distribution save_ms;
+  Distribution behind_live_ms;
   std::optional<double> scan_fps_min;
   std::uint64_t frames_presented = 0;
   std::uint64_t frames_unverified = 0;  // of those, by boxes that read only headers

@@ -45,6 +45,18 @@ PastSpec read_past(Table table) {
   return past;
 }
 
+void read_live(Table table, Scenario& scenario) {
+  constexpr Seconds kOldest = -1e6;
+  constexpr Seconds kYoungest = -10;  // so that there is something to play from the run's start
+  const auto rank = static_cast<int>(table.integer("rank", 1, scenario.catalog.titles));
+  if (rank <= std::ssize(scenario.films)) table.reject("rank", "is that of a file");
+  const Date since = to_date(table.number("began_s", kOldest, kYoungest));
+  if (!scenario.catalog.live_since.emplace(rank, since).second) {
+    table.reject("rank", "is given twice");
+  }
+  table.finish();
+}
+
 void read_catalog(Table table, const std::filesystem::path& folder, Scenario& scenario) {
   media::CatalogSpec& catalog = scenario.catalog;
   catalog.seed = scenario.seed;
@@ -68,6 +80,7 @@ void read_catalog(Table table, const std::filesystem::path& folder, Scenario& sc
   if (std::cmp_greater(scenario.films.size(), catalog.titles)) {
     table.reject("files", "there are more of them than titles");
   }
+  for (Table& live : table.tables("live")) read_live(std::move(live), scenario);
   table.finish();
 
   media::CatalogSpec no_titles = catalog;

@@ -78,7 +78,7 @@ struct Misconduct {
 };
 
 struct AudienceSpec {
-  enum class Start : std::uint8_t { kSpread, kAt, kTogether };
+  enum class Start : std::uint8_t { kSpread, kAt, kTogether, kLive };
 
   std::string name;
   int viewers = 0;
@@ -154,8 +154,8 @@ struct Scenario {
   Seconds duration = 0;
   Seconds measure_from = 0;
   ClusterSpec cluster;
-  std::optional<PastSpec> past;              // the file's [history]
-  media::CatalogSpec catalog;                // its seed is the scenario's
+  std::optional<PastSpec> past;  // the file's [history]
+  media::CatalogSpec catalog;    // with the scenario's seed, and dates from the run's start
   std::vector<std::filesystem::path> films;  // real ones, which replace the top ranks
   NetworkSpec network;
   std::vector<AudienceSpec> audiences;

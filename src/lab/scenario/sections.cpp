@@ -92,8 +92,10 @@ void read_start(Table& table, AudienceSpec& audience) {
     audience.start = AudienceSpec::Start::kSpread;
   } else if (start->value<std::string>() == "together") {
     audience.start = AudienceSpec::Start::kTogether;
+  } else if (start->value<std::string>() == "live") {
+    audience.start = AudienceSpec::Start::kLive;
   } else {
-    table.reject("start", R"(must be "spread", "beginning", "together" or { at_s = 60 })");
+    table.reject("start", R"(must be "spread", "beginning", "together", "live" or { at_s = 60 })");
   }
 }
 
@@ -248,6 +250,11 @@ AudienceSpec read_audience(Table table, const Scenario& scenario) {
   titles.finish();
 
   read_start(table, audience);
+  for (int rank = audience.first_rank;
+       audience.start == AudienceSpec::Start::kLive && rank <= audience.last_rank; ++rank) {
+    if (scenario.catalog.live_since.contains(rank)) continue;
+    table.reject("start", fmt::format("is \"live\", but catalog.live lacks the rank {}", rank));
+  }
   audience.replace = table.boolean("replace", false);
   audience.nodes = read_homes(table, scenario.cluster.access_nodes);
   Table quit = table.table("quit");

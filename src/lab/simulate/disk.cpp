@@ -40,6 +40,11 @@ bool Disk::holds(TitleId title) const {
   return film != whole_at_.end() && film->second <= scheduler_.now();
 }
 
+bool Disk::awaits(const wire::BlockName& name) const {
+  return name.index >=
+         films_.find(name.title)->timeline.blocks_stored(to_date(scheduler_.seconds()));
+}
+
 void Disk::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
   timer_.after_a_read([this, name, answer = host_.completion(std::move(done))] {
     answer(holds(name.title) ? films_.make_block(name) : nullptr);

@@ -40,6 +40,7 @@ class Disk final : public media::Shelf {
   const std::map<TitleId, Time>& whole_at() const { return whole_at_; }
 
   bool holds(TitleId title) const override;
+  bool awaits(const wire::BlockName& name) const override;
   void read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) override;
 
  private:

@@ -50,13 +50,29 @@ void Recorder::open(Time now, std::optional<FrameIndex> frame) {
   const line::Impairment& core = stage_.audience.scenario().network.core;
   const line::Impairment& plant = audience_.plant;
   open_ = true;
-  note(now,
-       history::Open{title_.name, frame, title_.timeline, std::max(loss_of(plant), loss_of(core)),
-                     round_trip_of(plant) + round_trip_of(core), plant.multicast, raw(title_.id),
-                     audience_.lies(), verifies_});
+  opening_ = {now, history::Open{title_.name, frame, title_.timeline,
+                                 std::max(loss_of(plant), loss_of(core)),
+                                 round_trip_of(plant) + round_trip_of(core), plant.multicast,
+                                 raw(title_.id), audience_.lies(), verifies_}};
+  if (!title_.timeline.extent.live_since) write_open();
+}
+
+void Recorder::write_open(std::optional<FrameIndex> chosen) {
+  if (!opening_) return;
+  auto [at, open] = *std::exchange(opening_, std::nullopt);
+  if (chosen && chosen < open.frame) {
+    open.frame = chosen;
+    open.live_frame = frame_on_air(at);
+  }
+  note(at, open);
+}
+
+FrameIndex Recorder::frame_on_air(Time now) const {
+  return title_.timeline.frame_at(title_.timeline.on_air(to_date(since_start(now))));
 }
 
 void Recorder::note(Time now, const history::Event& event) {
+  write_open();
   stage_.history.write(since_start(now), viewer_, event);
 }
 
@@ -89,6 +105,7 @@ bool Recorder::inspect(const wire::BlockName& name, ByteView plaintext) {
 
 void Recorder::admitted(Time now, const Title& /*title*/, FrameIndex frame,
                         std::span<const FrameIndex> bookmarks, AccessId node) {
+  write_open(frame);
   note(now,
        history::Admitted{frame, {bookmarks.begin(), bookmarks.end()}, static_cast<int>(raw(node))});
   set_watching(true);
@@ -114,7 +131,8 @@ void Recorder::closed(Time now, box::CloseReason reason) {
 }
 
 void Recorder::commanded(Time now, const box::Command& command) {
-  note(now, history::Command{command.id, kind_of(command), command.frame, command.speed});
+  note(now, history::Command{command.id, kind_of(command), command.frame, command.speed,
+                             command.lands_live ? std::optional(frame_on_air(now)) : std::nullopt});
 }
 
 void Recorder::took_effect(Time now, const box::Command& command) {

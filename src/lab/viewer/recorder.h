@@ -45,6 +45,8 @@ class Recorder final : public box::Observer {
   void saved(Time now, std::uint64_t id) override;
 
  private:
+  FrameIndex frame_on_air(Time now) const;
+  void write_open(std::optional<FrameIndex> chosen = {});
   Time arrival_of(const box::FrameRun& run) const;
   Seconds since_start(Time time) const { return to_seconds(time - stage_.origin); }
   bool continues_run(Seconds t, const history::Frames& frames) const;
@@ -58,6 +60,8 @@ class Recorder final : public box::Observer {
   const AudienceSpec& audience_;
   bool generated_;
   bool verifies_;
+  // The box chooses the first frame of a live programme, so that line waits for the admission.
+  std::optional<std::pair<Time, history::Open> > opening_;
   bool open_ = false;
   bool watching_ = false;
   News news_ = News::kNone;

@@ -77,6 +77,9 @@ void run_boxes(BoxesOptions& options, const cluster::Cluster& cluster) {
 
   const lab::Scenario scenario = options.scenario.load();
   const lab::Audience audience(scenario, lab::ranked_catalog(scenario, cluster));
+  if (host.slice.index == 0) {
+    lab::put_on_air(scenario, cluster, Date(std::chrono::seconds(host.start_unix_s)));
+  }
   if (!options.digest_folder.empty()) {
     std::filesystem::create_directories(options.digest_folder);
     lab::history::begin_run(host.out, lab::facts_of_run(scenario, cluster, audience.catalog()));

@@ -2,6 +2,7 @@
 
 #include "service/access/grants.h"
 #include "service/access/hub.h"
+#include "service/access/live_edge.h"
 #include "service/access/places.h"
 #include "service/access/rights.h"
 
@@ -38,7 +39,9 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
   description.set_title(request.title());
   const Title* title = request.id() != 0 ? directory_.find(TitleId{request.id()})
                                          : find_by_name(directory_, request.title());
-  if (const auto refusal = refusal_to_describe(now, caller.claim, title)) {
+  std::optional<Refusal> refusal = refusal_to_describe(now, caller.claim, title);
+  if (!refusal) refusal = check_playable(request, title->timeline, boxes_.date(now));
+  if (refusal) {
     description.set_refusal_code(refusal->code);
     description.set_refusal(refusal->text);
   } else {
@@ -46,6 +49,9 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     description.set_id(raw(title->id));
     description.set_retired(title->retired);
     description.set_frames(title->timeline.extent.end);
+    if (const std::optional<Date> since = title->timeline.extent.live_since) {
+      description.set_live_since_ms(since->time_since_epoch().count());
+    }
     description.set_frames_per_block(title->timeline.frames_per_block);
     description.set_rate_num(title->timeline.rate_num);
     description.set_rate_den(title->timeline.rate_den);

@@ -107,7 +107,9 @@ void ServerHealth::sample(Time now, ServerId server, Record& record) {
   const bool holds = title != nullptr && std::ranges::count(directory_.holders(title->id), server);
   if (record.credit_ >= kCreditToTrust || !holds) return trust(now, server, record);
 
-  const auto block = static_cast<BlockIndex>(random_.below(title->timeline.blocks()));
+  // Of a programme that is being recorded, only the beginning is sure to be there.
+  const BlockIndex blocks = title->timeline.extent.live_since ? 1 : title->timeline.blocks();
+  const auto block = static_cast<BlockIndex>(random_.below(blocks));
   record.sample_ = {title->id, wire::Track::kPlay, block};
   record.sample_at_ = now + kSampleEvery;
   record.sample_share_ = 0;

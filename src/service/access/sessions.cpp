@@ -1,5 +1,6 @@
 #include "service/access/sessions.h"
 
+#include "service/access/live_edge.h"
 #include "service/access/rights.h"
 
 namespace kvod::access {
@@ -286,14 +287,15 @@ void Sessions::pursue(Time now, Session& session) {
 }
 
 void Sessions::tell_policy(Time now, Session& session) {
-  const HeldWant request = *std::exchange(session.request, std::nullopt);
+  HeldWant request = *std::exchange(session.request, std::nullopt);
+  const Title* title = directory_.find(session.title);
+  if (title != nullptr) hold_to_live_edge(request.want, title->timeline, boxes_.date(now));
   const wire::Want& want = request.want;
   if (!request.is_arrival) {
     session.controls.spend(now, 1);
     session.mode = latest_of(want).mode();
     return streams_.control(now, session, want);
   }
-  const Title* title = directory_.find(session.title);
   if (title == nullptr) {
     session.refusal = {wire::NO_SUCH_TITLE, "the title is retired"};
     return step(now, session, Event::kRefused);

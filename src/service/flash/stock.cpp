@@ -38,7 +38,7 @@ Ranking best_contents(const Ranking& ranking, ByteCount capacity, const Director
   ByteCount used;
   for (const TrackId id : ranking) {
     const Title* title = directory.find(id.title);
-    if (title == nullptr || title->retired) continue;
+    if (title == nullptr || title->retired || title->timeline.extent.live_since) continue;
     const ByteCount size = size_of(*title, id.track, measured);
     if (size > capacity) continue;
     // Lesser tracks might fit the last gap, but would be rewritten whenever it changed.

@@ -24,30 +24,38 @@ void ReadAhead::expect(Time now, const wire::BlockName& name) {
 ReadAhead::Entry* ReadAhead::touch(Time now, const wire::BlockName& name) {
   auto found = entries_.find(name);
   if (found == entries_.end()) {
-    if (reading_ == kMaxReading) {
+    if (reading_ >= kMaxReading) {
       ++counters_["shelf_overloaded"];
       return nullptr;
     }
-    ++reading_;
     found = entries_.try_emplace(name).first;
-    latest_ = name;
-    disk_.began(now);
-    shelf_.read(name, [this, name, now](Time at, wire::BlockRef block) {
-      disk_.finished(now, block ? block->shape().bytes : 0);
-      ++reads_;
-      time_reading_ += at - now;
-      finish(at, name, std::move(block));
-    });
   }
-  if (found->second.block) found->second.touched = now;
-  return &found->second;
+  Entry& entry = found->second;
+  if (entry.block || entry.state == Entry::State::kAwaited) entry.touched = now;
+  read_if_stored(now, name, entry);
+  return &entry;
+}
+
+// The wait for a recorder is no fault of the disk's, so the read begins only after it.
+void ReadAhead::read_if_stored(Time now, const wire::BlockName& name, Entry& entry) {
+  if (entry.state != Entry::State::kAwaited || shelf_.awaits(name)) return;
+  entry.state = Entry::State::kReading;
+  ++reading_;
+  latest_ = name;
+  disk_.began(now);
+  shelf_.read(name, [this, name, now](Time at, wire::BlockRef block) {
+    disk_.finished(now, block ? block->shape().bytes : 0);
+    ++reads_;
+    time_reading_ += at - now;
+    finish(at, name, std::move(block));
+  });
 }
 
 // A failed read stays for a moment too, so that it is not repeated at full speed.
 void ReadAhead::finish(Time now, const wire::BlockName& name, wire::BlockRef block) {
   --reading_;
   Entry& entry = entries_.at(name);
-  entry.reading = false;
+  entry.state = Entry::State::kDone;
   entry.touched = now;
   entry.block = std::move(block);
   if (entry.block) {
@@ -62,10 +70,13 @@ void ReadAhead::exercise(Time now) {
 }
 
 void ReadAhead::drop_stale(Time now) {
-  absl::erase_if(entries_, [this, now](const auto& named) {
-    const Entry& entry = named.second;
-    const bool expected = entry.block && entry.expected > 0;
-    return !entry.reading && now > entry.touched + (expected ? kKeepExpected : keep_for_repair_);
+  absl::erase_if(entries_, [this, now](auto& named) {
+    Entry& entry = named.second;
+    read_if_stored(now, named.first, entry);
+    const bool expected =
+        entry.state == Entry::State::kAwaited || (entry.block && entry.expected > 0);
+    return entry.state != Entry::State::kReading &&
+           now > entry.touched + (expected ? kKeepExpected : keep_for_repair_);
   });
 }
 

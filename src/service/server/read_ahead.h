@@ -28,6 +28,7 @@ class ReadAhead final : public transport::BlockSource {
   wire::BlockRef find(Time now, const wire::BlockName& name) override;
   void expect(Time now, const wire::BlockName& name) override;
 
+  // Also reads the blocks that have been recorded since they were asked for.
   void drop_stale(Time now);
   // Keeps an idle disk reading, so that it can show that it is well again.
   void exercise(Time now);
@@ -37,13 +38,16 @@ class ReadAhead final : public transport::BlockSource {
 
  private:
   struct Entry {
+    enum class State : std::uint8_t { kAwaited, kReading, kDone };
+
     wire::BlockRef block;
-    bool reading = true;
+    State state = State::kAwaited;
     int expected = 0;  // by streams that have not taken it yet
     Time touched;
   };
 
   Entry* touch(Time now, const wire::BlockName& name);
+  void read_if_stored(Time now, const wire::BlockName& name, Entry& entry);
   void finish(Time now, const wire::BlockName& name, wire::BlockRef block);
 
   media::Shelf& shelf_;

@@ -16,6 +16,7 @@ constexpr wire::BlockName kName{TitleId{1}, wire::Track::kPlay, 5};
 class ReadAheadTest : public testing::Test, media::Shelf {
  protected:
   bool holds(TitleId /*title*/) const override { return true; }
+  bool awaits(const wire::BlockName& /*name*/) const override { return !recorded; }
   void read(wire::BlockName /*name*/, std::function<void(Time, wire::BlockRef)> done) override {
     reads.push_back(std::move(done));
   }
@@ -23,6 +24,7 @@ class ReadAheadTest : public testing::Test, media::Shelf {
 
   Time now{1s};
   std::vector<std::function<void(Time, wire::BlockRef)>> reads;
+  bool recorded = true;
   int arrivals = 0;
   transport::Counters counters;
   DiskMeter disk{1e6};
@@ -50,6 +52,21 @@ TEST_F(ReadAheadTest, KeepsABlockUntilEachStreamThatExpectsItHasTakenIt) {
   }
   blocks.drop_stale(now += 1s);
   EXPECT_FALSE(blocks.find(now, kName));
+}
+
+TEST_F(ReadAheadTest, ReadsABlockOnceItHasBeenRecordedAndDoesNotBlameTheDisk) {
+  recorded = false;
+  blocks.expect(now, kName);
+  for (int beat = 0; beat < 40; ++beat) {
+    blocks.drop_stale(now += 50ms);
+    disk.advance(now);
+  }
+  EXPECT_TRUE(reads.empty());
+  EXPECT_FALSE(disk.is_limited());
+  recorded = true;
+  blocks.drop_stale(now += 50ms);
+  finish_read();
+  EXPECT_EQ(arrivals, 1);
 }
 
 TEST_F(ReadAheadTest, TriesAFailedReadAgainOnlyAfterAWhile) {

@@ -20,6 +20,15 @@ double count_at(const Landing& landing, Time now) {
 ByteCount play_size(const Film& film) { return bytes_in(film.timeline.length(), film.rate); }
 ByteCount whole_size(const Film& film) { return (1 + kScanTrackShare) * play_size(film); }
 
+// No viewer is beyond a live edge. A fill runs at normal speed, so one that begins behind some
+// viewer never gets there either.
+BlockIndex known_to_exist(const Film& film, Time now) {
+  if (!film.timeline.extent.live_since) return film.timeline.blocks();
+  Seconds furthest = 0;
+  for (const Viewer* viewer : film.viewers) furthest = std::max(furthest, viewer->position(now));
+  return film.block_at(furthest);
+}
+
 }  // namespace
 
 void Keeper::land(Film& film, BlockIndex block, Time now) {
@@ -124,11 +133,12 @@ void Keeper::fill(Film& film, Time now) {
   const double most =
       std::min(kMostFillStreams, film.whole ? running + spare / 8 : (running + spare) / 8);
   const BlockIndex each = film.timeline.block_from(kFillStream);
+  const BlockIndex existing = known_to_exist(film, now);
   for (const Track track : {Track::kPlay, Track::kScan}) {
     const BlockSet missing = film.unfilled[raw(track)] - unordered[raw(track)];
     for (BlockIndex from = 0; from < missing.hull().until && running + 1 <= most; from += each) {
       const BlockSet blocks = missing & BlockRange{from, from + each};
-      if (blocks.empty()) continue;
+      if (blocks.empty() || blocks.hull().from >= existing) continue;
       feeds_.order(
           film,
           {.use = Use::kFill, .track = track, .priority = Priority::kNewcomer, .blocks = blocks},

@@ -33,6 +33,9 @@ void write_edition(const Edition& edition, stored::Edition& out) {
   out.set_ingest_revision(edition.ingest_revision);
   out.set_replaced_at(edition.replaced_at);
   out.set_rolled_back(edition.rolled_back);
+  if (const std::optional<Date> since = edition.timeline.extent.live_since) {
+    out.set_live_since_ms(since->time_since_epoch().count());
+  }
 }
 
 void write_description(const About& about, const LicenceWindow& window, stored::Description& out) {
@@ -88,6 +91,9 @@ Edition read_edition(const stored::Edition& in) {
       .ingest_revision = in.ingest_revision(),
       .replaced_at = in.replaced_at(),
       .rolled_back = in.rolled_back()};
+  if (in.has_live_since_ms()) {
+    edition.timeline.extent.live_since.emplace(std::chrono::milliseconds(in.live_since_ms()));
+  }
   if (in.id() == 0 || in.key().size() != sizeof(Key) || !edition.timeline.is_sound()) {
     throw Error("a title lacks an id, a key, frames or a frame rate");
   }
