@@ -1,8 +1,9 @@
 // An access node's writes after an outage, when every box waits and asks again through other nodes.
-#include <future>
+#include <atomic>
+#include <latch>
 
 #include "real_store.h"
-#include "service/store/sessions/batch_writer.h"
+#include "service/store/sessions/backlog.h"
 #include "service/store/sessions/etcd_session_store.h"
 
 namespace kvod::store {
@@ -49,28 +50,33 @@ TEST(Backlog, OfKeysThatAnotherNodeHasChangedTakesOneWriteForEachBatch) {
 
 TEST(Backlog, OfSavesHoldsUpNoResume) {
   RealStore store(1);
-  std::promise<void> held;
-  std::promise<void> released;
-  std::promise<std::size_t> saves_before_the_resume;
-  std::size_t saved = 0;  // only by the node's own thread
-  EtcdSessionStore node(store.start_all().config(), [](const io::Task& task) { task({}); });
-  const auto save = [&](std::uint64_t subscriber, std::function<void(Time, SaveOutcome)> done) {
-    node.save({.viewing = {SubscriberId{subscriber}, TitleId{1}}, .frame = 1}, std::move(done));
-  };
-
-  save(1, [&](Time, SaveOutcome) {
-    held.set_value();
-    released.get_future().wait();
+  io::Loop loop;
+  std::atomic<bool> holds_the_next = false;
+  std::latch released(1);
+  // The thread that writes batches is held as it hands over an answer, so that a backlog forms.
+  EtcdSessionStore node(store.start_all().config(), [&](io::Task task) {
+    const bool holds = holds_the_next.exchange(false);
+    loop.post(std::move(task));
+    if (holds) released.wait();
   });
-  ASSERT_EQ(held.get_future().wait_for(kPatience), std::future_status::ready);
-  node.recall({SubscriberId{1}, TitleId{1}}, 0,
-              [&](Time, const Recalled&) { saves_before_the_resume.set_value(saved); });
-  for (std::uint64_t box = 2; box < 2000; ++box) save(box, [&](Time, SaveOutcome) { ++saved; });
-  released.set_value();
+  std::size_t saved = 0;
+  const auto save = [&](std::uint64_t subscriber) {
+    node.save({.viewing = {SubscriberId{subscriber}, TitleId{1}}, .frame = 1},
+              [&](Time, SaveOutcome) { ++saved; });
+  };
+  run_until(loop, [&] { return !node.stop_list().stale; });  // its follower posts no more
+  holds_the_next = true;
+  save(1);
+  run_until(loop, [&] { return saved == 1; });
 
-  std::future<std::size_t> answer = saves_before_the_resume.get_future();
-  ASSERT_EQ(answer.wait_for(kPatience), std::future_status::ready);
-  EXPECT_LT(answer.get(), 2 * 128);  // it is in the first batch, or in its second round
+  std::optional<std::size_t> saves_before_the_resume;
+  node.recall({SubscriberId{1}, TitleId{1}}, 0,
+              [&](Time, const Recalled&) { saves_before_the_resume = saved - 1; });
+  for (std::uint64_t box = 2; box < 2000; ++box) save(box);
+  released.count_down();
+  run_until(loop, [&] { return saves_before_the_resume.has_value(); });
+  // It is in the first batch, or in its second round.
+  EXPECT_LT(saves_before_the_resume, 2 * Backlog::kBatchKeys);
 }
 
 }  // namespace
