@@ -51,7 +51,19 @@ A box that reboots before its first save is a newcomer if its node and every hol
 The only cure is a write to some disk before the box is told, and a start never waits for a write. A write that nobody waits for would double the store's work at each start,
 and would gain only the time until the first picture, whose save carries the grant. With the store down it would gain nothing.
 
-While the store is out of reach, a signed grant counts even if it has been closed. To refuse would stop admitted viewers during an outage, and a modified box need not close anyway.
+## Silence is no proof
+
+At first a signed grant counted after 0.5 s of the store's silence, since to refuse would stop admitted viewers in an outage. But a URL keeps its grant after the close.
+So one election, or a list that the node had no room to ask for, let a stock player back into a film whose licence had ended, for up to 12 hours. That is a wrong answer from one fault.
+
+| Option | Why not, or why |
+|---|---|
+| Admit, and stop the session when the store answers | Its first save has by then overwritten the close. And the close of the session that it displaced looks the same, so a rightful viewer would be thrown out |
+| Always wait for the store | A viewer with an open grant would wait out the whole outage |
+| **Ask the title's servers, which hear of closes too, and wait unless one says yes** | Chosen. Servers now keep a viewing that is only suspended, as the store does |
+
+This applies only where no newcomer would be admitted. Elsewhere the token would let the screen in anyway. A grant of a dropped key was *refused* on the same silence, and now waits.
+A wrong yes still takes two faults at once: the store is silent, and a server missed the close, or the box died without one and its screen went on to another film.
 
 ## What the audit found
 

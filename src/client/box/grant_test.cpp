@@ -81,6 +81,29 @@ TEST_F(Viewing, GoesOnWhileTheStoreIsSilent) {
   EXPECT_TRUE(plays(come_back(grant)));
 }
 
+TEST_F(Viewing, ThatWasClosedIsNotLetBackInWhileTheStoreIsSilent) {
+  const std::string grant = play_and_close(CloseReason::kQuit);
+  set_licensed(false);
+  store_answers = false;
+  const Home& player = come_back(grant);
+  EXPECT_THAT(player.frames, testing::IsEmpty());
+  store_answers = true;
+  run(2s);
+  EXPECT_EQ(player.refusal, Refusal::kGrantEnded);
+}
+
+TEST_F(Viewing, OfADroppedKeyWaitsForASilentStore) {
+  const std::string grant = play_and_close(CloseReason::kSuspended);
+  set_licensed(false);
+  change_cluster_key();
+  run(2s);
+  store_answers = false;
+  const Home& player = come_back(grant);
+  store_answers = true;
+  run(3s);
+  EXPECT_TRUE(plays(player));
+}
+
 TEST_F(Viewing, EndsAtACloseButNotWhenAPlayerReachesTheEnd) {
   const std::string closed = play_and_close(CloseReason::kQuit);
   EXPECT_EQ(come_back(closed).refusal, Refusal::kGrantEnded);

@@ -7,6 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using sharing::Standing;
+using Reply = GrantLookup::Reply;
 using Scope = GrantLookup::Scope;
 using Verdict = RegistryClient::Verdict;
 
@@ -141,10 +142,29 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   if (want.ticket().empty()) return evidence;
   if (!evidence.verified) ++counters_["ticket_rejected"];
   queries_[screen] = {title.id};
-  lookup_.ask(now, search, [=, this, id = title.id](Time then, const auto& found) {
-    queries_[screen] = {id, found, then + kFindingKeptFor};
+  const bool is_signed = evidence.verified.has_value();
+  lookup_.ask(now, search, [=, this, id = title.id](Time then, Reply reply, const auto& found) {
+    const Query finding{id, found, then + kFindingKeptFor};
+    if (reply == Reply::kSilence && search.scope == Scope::kEveryFilm) {
+      confirm_with_servers(then, screen, finding, is_signed);
+    } else {
+      queries_[screen] = finding;
+    }
   });
   return std::nullopt;
+}
+
+// A signature outlasts the viewing's close. So where only a grant can admit the screen, somebody
+// who hears of closes must say that it is open. Until one does, each Want asks the store again.
+void AdmissionControl::confirm_with_servers(Time now, ScreenId screen, const Query& finding,
+                                            bool is_signed) {
+  registry_.ask(now, screen, finding.title, [=, this](Time, Verdict verdict, const auto&) {
+    if (verdict == Verdict::kAdmitted && is_signed) {
+      queries_[screen] = finding;
+    } else {
+      queries_.erase(screen);
+    }
+  });
 }
 
 // The dearer search is made only where nothing but a grant could admit the screen.
@@ -220,7 +240,7 @@ void AdmissionControl::ask_store(Time now, const FinalRefusal& refusal,
   if (title == nullptr || (refusal.recalled && !registered)) return make_final(now, refusal);
   GrantLookup::Search search = search_for(now, refusal.caller.claim, *title);
   search.found = registered;
-  lookup_.ask(now, search, [=, this](Time then, const std::optional<store::StoredGrant>& found) {
+  lookup_.ask(now, search, [=, this](Time then, Reply, const auto& found) {
     if (!vouch(then, refusal, found)) make_final(then, refusal);
   });
 }

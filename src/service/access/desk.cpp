@@ -185,7 +185,9 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request,
     saved.set_outcome(wire::Saved::FENCED);
     return boxes_.send(caller, *answer);
   }
-  if (request.closing()) registry_.tell_closed(claim.screen_id(), title->id, request.session());
+  if (end_of_grant(request) != store::SessionEnd::kNotYet) {
+    registry_.tell_closed(claim.screen_id(), title->id, request.session());
+  }
 
   // One that was delayed cannot be told from one of a box whose clock is out. The box sends both
   // again, by the date that it is told.

@@ -52,15 +52,15 @@ void GrantLookup::hear(Time now, std::uint64_t number,
   settle(now, number);
 }
 
-void GrantLookup::settle(Time now, std::uint64_t number) {
+void GrantLookup::settle(Time now, std::uint64_t number, Reply reply) {
   const Question question = std::move(open_.extract(number).mapped());
-  question.done(now, question.search.found);
+  question.done(now, reply, question.search.found);
 }
 
 void GrantLookup::advance(Time now) {
   while (!open_.empty() &&
          (store_.stop_list().stale || now >= open_.begin()->second.asked + kPatience)) {
-    settle(now, open_.begin()->first);
+    settle(now, open_.begin()->first, Reply::kSilence);
   }
 }
 

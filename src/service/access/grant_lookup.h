@@ -22,8 +22,10 @@ class GrantLookup {
     // A server's word, which stands unless the store knows of that session or a later one.
     std::optional<store::StoredGrant> found;
   };
+  // Silence does not show that a grant is open.
+  enum class Reply : std::uint8_t { kWhole, kSilence };
   // Called once, later, with what has been found by then.
-  using Done = std::function<void(Time, const std::optional<store::StoredGrant>&)>;
+  using Done = std::function<void(Time, Reply, const std::optional<store::StoredGrant>&)>;
 
   explicit GrantLookup(store::SessionStore& store) : store_(store) {}
 
@@ -39,7 +41,7 @@ class GrantLookup {
 
   void hear(Time now, std::uint64_t number, const store::Recalled& recalled);
   void hear(Time now, std::uint64_t number, const std::vector<store::Position>& positions);
-  void settle(Time now, std::uint64_t number);
+  void settle(Time now, std::uint64_t number, Reply reply = Reply::kWhole);
 
   store::SessionStore& store_;
   std::map<std::uint64_t, Question> open_;  // by number, so the oldest is first
