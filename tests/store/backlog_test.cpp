@@ -1,9 +1,10 @@
 // An access node's writes after an outage, when every box waits and asks again through other nodes.
+#include "service/store/sessions/backlog.h"
+
 #include <atomic>
 #include <latch>
 
 #include "real_store.h"
-#include "service/store/sessions/backlog.h"
 #include "service/store/sessions/etcd_session_store.h"
 
 namespace kvod::store {

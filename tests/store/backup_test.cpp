@@ -180,7 +180,7 @@ TEST_F(Backup, AChangeFromBeforeTitlesHadVersionsOutlastsAnOlderBackup) {
   const Follower::Node node{"access:0", store_.scratch("node")};
   const auto follow = [&](const RealStore& store) {
     return std::make_unique<Follower>(
-        store.config(), unused, [](const auto&) {}, [](Time) {}, node);
+        store.config(), unused, [](const auto&) {}, [](auto&&...) {}, node);
   };
   const auto has_a_version = [&] {
     const std::optional<Entries> kept = DirectoryFile(node.folder / "catalog", false).read();

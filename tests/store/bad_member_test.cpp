@@ -285,7 +285,8 @@ TEST_F(OneBadMember, WhoseLogHangsLosesItsWatchersAndIsReported) {
     const std::jthread limit([&](const std::stop_token& done) {
       if (rest(done, 60s)) stop.request_stop();
     });
-    EXPECT_THAT([&] { watcher.watch("stop/", revision, [](const std::vector<Entry>&) {}); },
+    WatchCursor cursor(revision);
+    EXPECT_THAT([&] { watcher.watch("stop/", cursor, [](const std::vector<Entry>&) {}); },
                 testing::ThrowsMessage<Unanswered>(HasSubstr("lags")));
   }
   await([&] { return report_of(member).stalled; });

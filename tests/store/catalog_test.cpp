@@ -233,7 +233,12 @@ class Following : public CatalogTest {
   io::Loop loop_;
   Directory directory_;
   int changes_ = 0;
-  Follower follower_{store_.config(), directory_, loop_.poster(), [this](Time) { ++changes_; }};
+  std::size_t titles_told_ = 0;
+  Follower follower_{store_.config(), directory_, loop_.poster(),
+                     [this](Time, const std::vector<TitleId>& titles) {
+                       ++changes_;
+                       titles_told_ += titles.size();
+                     }};
 };
 
 TEST_F(Following, SeesTitlesComeAndGoAndKeepsThemThroughAnOutage) {
@@ -251,6 +256,54 @@ TEST_F(Following, SeesTitlesComeAndGoAndKeepsThemThroughAnOutage) {
   follow_until([&] { return directory_.find(TitleId{1})->retired; });
   catalog_.purge(*directory_.find(TitleId{1}));
   follow_until([&] { return directory_.titles().empty(); });
+}
+
+TEST_F(Following, TellsOnlyOfTheTitlesThatHaveChanged) {
+  std::vector<Title> titles;
+  for (std::uint64_t id = 1; id <= 300; ++id) titles.push_back(make_title(id, std::to_string(id)));
+  catalog_.publish(titles);
+  follow_until([&] { return directory_.titles().size() == titles.size(); });
+  titles_told_ = 0;
+  const Enrolment server(store_.config(), ServerId{3}, {kSomewhere}, 600s);
+  follow_until([&] { return !directory_.servers.empty(); });
+  EXPECT_EQ(titles_told_, 0);
+  store_.kill(0);
+  store_.start_all();
+  catalog_.retire("7");
+  follow_until([&] { return directory_.find(TitleId{7})->retired; });
+  EXPECT_EQ(titles_told_, 1);
+}
+
+TEST_F(Following, AWatchGoesOnFromWhereItWasLostButNotInAnotherStore) {
+  Client client(store_.config(), kPatience);
+  WatchCursor cursor(client.commit({put("seen/0", "before")}).revision);
+  std::vector<std::string> seen;
+  const auto watch_until_seen = [&](std::size_t keys) {
+    await([&] {
+      try {
+        const auto note = [&](const std::vector<Entry>& changes) {
+          for (const Entry& change : changes) seen.push_back(change.key);
+        };
+        client.watch("seen/", cursor, note, io::Loop::now() + 500ms);
+      } catch (const Unanswered&) {
+        return false;
+      }
+      return seen.size() >= keys;
+    });
+  };
+  client.commit({put("seen/1", "value")});
+  watch_until_seen(1);
+  store_.kill(0);
+  store_.start_all();
+  client.commit({put("seen/2", "value")});
+  watch_until_seen(2);
+  EXPECT_THAT(seen, testing::ElementsAre("seen/1", "seen/2"));
+
+  store_.kill(0);
+  store_.wipe(0);
+  store_.start_all();
+  EXPECT_THAT([&] { watch_until_seen(3); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("made anew")));
 }
 
 TEST_F(Following, SeesNodesJoinAndLeave) {
@@ -289,7 +342,7 @@ TEST(Follower, MovesOnFromAPausedMember) {
   RealStore store;
   io::Loop loop;
   Directory directory;
-  const Follower follower(store.start_all().config(), directory, loop.poster(), [](Time) {});
+  const Follower follower(store.start_all().config(), directory, loop.poster(), [](auto&&...) {});
   Catalog catalog(store.config(), kPatience);
   for (const std::size_t member : {0, 1, 2}) {
     store.pause(member);

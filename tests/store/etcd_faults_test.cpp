@@ -71,7 +71,7 @@ TEST_F(EtcdFaults, NoNodeLosesItsEntryWhenEveryLeaseIsRevoked) {
 
 TEST_F(EtcdFaults, NodesWhoseEntriesAreLostStayInTheDirectoryUntilTheyEnrolAgain) {
   daemon::LiveDirectory live(loop_, store_.cluster());
-  live.follow(store_.config(), [] {});
+  live.follow(store_.config(), [](const auto&) {});
   {
     const Enrolment server(store_.config(), ServerId{17}, {{0x0A000001, 7410}}, 600s);
     const Enrolment access(store_.config(), AccessId{17}, {{0x0A000001, 7420}}, 600s);

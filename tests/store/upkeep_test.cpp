@@ -112,7 +112,7 @@ TEST_F(Upkeep, ACleanStopDoesNotVouchForAnOlderDisk) {
 
 TEST_F(Upkeep, ANodeFollowsAllThreeMembersToNewAddresses) {
   Directory directory;
-  const Follower follower(store_.config(), directory, [](const auto&) {}, [](Time) {});
+  const Follower follower(store_.config(), directory, [](const auto&) {}, [](auto&&...) {});
   write("precious");
 
   store_.kill(0);  // a machine that is lost

@@ -13,9 +13,11 @@ struct StoreWatch::Followers {
       : reachability(config),
         clock(config),
         catalog(config, directory, watch.post_,
-                [this, &watch](Time) {
+                [this, &watch](Time, const std::vector<TitleId>& titles) {
                   watch.rack_.note_access_nodes(directory);
-                  watch.library_.replace(directory);
+                  if (!std::exchange(has_listed, true) || !titles.empty()) {
+                    watch.library_.replace(directory);
+                  }
                 },
                 {{watch.node_.name.to_string(), watch.node_.folder}}),
         orders(watch.node_.folder / "orders", true),
@@ -27,6 +29,7 @@ struct StoreWatch::Followers {
   store::Reachability reachability;
   store::AgreedClock clock;
   Directory directory;
+  bool has_listed = false;
   store::Follower catalog;
   store::DirectoryFile orders;
   store::StopListFollower stop_list;

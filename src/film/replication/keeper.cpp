@@ -22,20 +22,21 @@ bool belongs_on(ServerId server, const Directory& directory, TitleId title) {
   return directory.find(title) != nullptr && is_among(server, directory.keepers(title));
 }
 
-std::vector<const Title*> lost_films(ServerId server, const Directory& directory) {
-  std::vector<const Title*> lost;
-  for (const auto& [id, title] : directory.titles()) {
-    const auto has_it = [&](const auto& told) { return told.second->films.contains(title.id); };
-    if (title.retired || std::ranges::any_of(directory.inventories, has_it)) continue;
-    if (belongs_on(server, directory, id)) lost.push_back(&title);
-  }
-  return lost;
+bool is_lost_to(ServerId server, const Directory& directory, TitleId title) {
+  const Title* listed = directory.find(title);
+  const auto has_it = [&](const auto& told) { return told.second->films.contains(title); };
+  return listed != nullptr && !listed->retired &&
+         std::ranges::none_of(directory.inventories, has_it) &&
+         belongs_on(server, directory, title);
 }
 
-void Keeper::follow(const Directory& directory) {
-  belonging_.clear();
-  for (const auto& [id, title] : directory.titles()) {
-    if (belongs_on(config_.self, directory, id)) belonging_.insert(id);
+void Keeper::follow(const Directory& directory, std::span<const TitleId> changed) {
+  for (const TitleId title : placement_.affected(directory, changed)) {
+    if (belongs_on(config_.self, directory, title)) {
+      belonging_.insert(title);
+    } else {
+      belonging_.erase(title);
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "film/replication/peer.h"
+#include "film/replication/placement_watch.h"
 #include "film/replication/replicator.h"
 #include "film/replication/throttle.h"
 
@@ -11,8 +12,8 @@ namespace kvod::replication {
 
 // Whether the title is listed, and `server` is among its keepers.
 bool belongs_on(ServerId server, const Directory& directory, TitleId title);
-// The titles on view that belong on `server`, and that no server says it has whole.
-std::vector<const Title*> lost_films(ServerId server, const Directory& directory);
+// Whether the title is on view and belongs on `server`, but no server says that it has it whole.
+bool is_lost_to(ServerId server, const Directory& directory, TitleId title);
 
 // Decides which films one server fetches and which it deletes.
 class Keeper {
@@ -28,8 +29,9 @@ class Keeper {
   Keeper(const Config& config, media::AssetFolder& assets) : config_(config), assets_(assets) {}
 
   // Works out which films belong here, so that no round walks the catalog. Call it after each
-  // change to the directory, which names only titles that have assets.
-  void follow(const Directory& directory);
+  // change to the directory, which names only titles that have assets. `changed` has those that
+  // were put or erased.
+  void follow(const Directory& directory, std::span<const TitleId> changed);
   // One round. A film takes minutes to fetch,
   // or to be verified before its surplus copy goes, and the directory may change meanwhile. So the
   // round ends with the first, and returns true.
@@ -54,6 +56,7 @@ class Keeper {
 
   Config config_;
   media::AssetFolder& assets_;
+  PlacementWatch placement_;
   std::set<TitleId> belonging_;
   std::map<TitleId, Retry> retries_;
   std::map<TitleId, Time> unwanted_since_;

@@ -22,6 +22,7 @@ using ::testing::ThrowsMessage;
 
 constexpr TitleId kFilm{42};
 constexpr TitleId kOtherFilm{43};
+constexpr std::array kFilms{kFilm, kOtherFilm};
 
 struct Server {
   Server(const Config& config, const std::filesystem::path& folder)
@@ -57,7 +58,7 @@ class Replication : public ::testing::Test {
     Throttle unlimited;
     take_stock();
     for (auto& [id, server] : servers) {
-      server.keeper.follow(directory);
+      server.keeper.follow(directory, kFilms);
       if (server.service) server.keeper.tend(directory, now, unlimited);
     }
     take_stock();
@@ -156,7 +157,7 @@ TEST_F(Replication, AFilmThatCannotBeMendedIsKeptButNotServed) {
   pass(1s);
   EXPECT_EQ(ranks_holding(), Ranks{});
   EXPECT_EQ(server(0).keeper.counters().missing, 1);
-  EXPECT_THAT(lost_films(ranked[0], directory), ::testing::ElementsAre(directory.find(kFilm)));
+  EXPECT_TRUE(is_lost_to(ranked[0], directory, kFilm));
   EXPECT_TRUE(std::filesystem::exists(server(0).assets.partial_path(kFilm)));
 }
 
@@ -219,12 +220,12 @@ TEST_F(Replication, AFolderThatHasVanishedIsNotMadeAgain) {
 TEST_F(Replication, AFilmIsLostAsSoonAsTheDirectorySaysSo) {
   publish();
   take_stock();
-  EXPECT_THAT(lost_films(ranked[0], directory), ::testing::IsEmpty());
+  EXPECT_FALSE(is_lost_to(ranked[0], directory, kFilm));
   for (int rank = 0; rank < 3; ++rank) {
     std::filesystem::remove(server(rank).assets.whole_path(kFilm));
   }
   take_stock();  // and no keeper has a round
-  EXPECT_THAT(lost_films(ranked[0], directory), ::testing::SizeIs(1));
+  EXPECT_TRUE(is_lost_to(ranked[0], directory, kFilm));
 }
 
 TEST_F(Replication, AServerLeavesAnothersFolderAlone) {
@@ -307,7 +308,7 @@ TEST_F(Replication, ALastCopyIsCopiedFirstAndThenTheMostWatched) {
   Server& empty = servers.at(ServerId{0});
   for (const std::uint64_t next : {2, 3, 5, 1, 4}) {
     Throttle unlimited;
-    empty.keeper.follow(directory);
+    empty.keeper.follow(directory, kFilms);
     empty.keeper.tend(directory, now, unlimited);
     EXPECT_TRUE(empty.assets.holds(TitleId{next})) << next;
   }
@@ -397,7 +398,7 @@ TEST_F(Replication, ARoundFetchesOneFilmSoThatABriefDirectoryFillsNoDisk) {
     brief.put({.id = title, .name = media::to_hex(title)});
   }
   Throttle unlimited;
-  server(4).keeper.follow(brief);
+  server(4).keeper.follow(brief, kFilms);
   server(4).keeper.tend(brief, now, unlimited);
   EXPECT_EQ(server(4).assets.list().size(), 1);
   server(4).keeper.tend(brief, now, unlimited);

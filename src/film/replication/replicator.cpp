@@ -36,6 +36,18 @@ void scrub(media::AssetFolder& assets, Throttle& throttle) {
   }
 }
 
+// Copies the servers, and what `from` says of these titles.
+void copy_part(const Directory& from, std::span<const TitleId> titles, Directory& to) {
+  to.servers = from.servers;
+  to.racks = from.racks;
+  to.inventories = from.inventories;
+  for (const TitleId id : titles) {
+    const Title* title = from.find(id);
+    title != nullptr ? to.put(*title) : to.erase(id);
+    if (from.purged.contains(id)) to.purged.insert(id);
+  }
+}
+
 std::jthread repeat(Duration rest, double bytes_per_s, std::function<void(Throttle&)> work) {
   return std::jthread([=, work = std::move(work)](const std::stop_token& stop) {
     Throttle throttle(bytes_per_s, stop);
@@ -71,10 +83,13 @@ class Replicator::Impl {
         scrubbing_(repeat(kBetweenScrubs, config.scrub_bytes_per_s,
                           [&assets](Throttle& throttle) { scrub(assets, throttle); })) {}
 
-  void follow(const Directory& directory) {
-    std::optional<Directory> copy = directory;
+  void follow(const Directory& directory, std::span<const TitleId> changed) {
     const std::scoped_lock lock(mutex_);
-    news_.swap(copy);
+    if (!news_) news_.emplace();
+    copy_part(directory, changed, news_->part);
+    for (const TitleId title : changed) {
+      if (generated_.find(title) == nullptr) news_->changed.insert(title);
+    }
   }
 
   void set_spare(double bytes_per_s) {
@@ -84,21 +99,27 @@ class Replicator::Impl {
   Counters counters() const { return keeper_.counters(); }
 
  private:
+  // What has changed since the keeper's last round.
+  struct News {
+    Directory part;
+    std::set<TitleId> changed;
+  };
+
   const Directory& newest() {
     std::unique_lock lock(mutex_);
-    std::optional<Directory> news = std::exchange(news_, std::nullopt);
+    const std::optional<News> news = std::exchange(news_, std::nullopt);
     lock.unlock();
     if (news) {
-      directory_ = *std::move(news);
-      for (const Title& title : generated_.titles()) directory_.erase(title.id);
-      keeper_.follow(directory_);
+      const std::vector changed(news->changed.begin(), news->changed.end());
+      copy_part(news->part, changed, directory_);
+      keeper_.follow(directory_, changed);
     }
     return directory_;
   }
 
   const media::GeneratedCatalog& generated_;
   std::mutex mutex_;
-  std::optional<Directory> news_;
+  std::optional<News> news_;
   Directory directory_;  // the keeper's own, without the generated films
   FilmService service_;
   Keeper keeper_;
@@ -112,7 +133,9 @@ Replicator::Replicator(const Config& config, media::AssetFolder& assets,
     : impl_(std::make_unique<Impl>(config, assets, generated)) {}
 Replicator::~Replicator() = default;
 
-void Replicator::follow(const Directory& directory) { impl_->follow(directory); }
+void Replicator::follow(const Directory& directory, std::span<const TitleId> changed) {
+  impl_->follow(directory, changed);
+}
 void Replicator::set_spare(double bytes_per_s) { impl_->set_spare(bytes_per_s); }
 Counters Replicator::counters() const { return impl_->counters(); }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "base/core/directory.h"
 #include "film/media/asset_folder.h"
@@ -32,8 +33,9 @@ class Replicator {
              const media::GeneratedCatalog& generated);
   ~Replicator();
 
-  // Call whenever the directory has changed. Nothing is fetched or dropped before the first call.
-  void follow(const Directory& directory);
+  // Call whenever the directory has changed, with the titles that were put or erased. Nothing is
+  // fetched or dropped before the first call.
+  void follow(const Directory& directory, std::span<const TitleId> changed);
 
   // How much of the server's budget its viewers leave unused. Copies are sent out of that.
   void set_spare(double bytes_per_s);

@@ -21,31 +21,36 @@ bool has_all_of(const Title& title, const media::AssetFolder& assets) {
 }  // namespace
 
 AttachmentKeeper::AttachmentKeeper(const store::StoreConfig& config, media::AssetFolder& assets)
-    : assets_(assets),
-      titles_(std::make_shared<std::vector<Title>>()),
-      thread_(std::bind_front(&AttachmentKeeper::run, this), config) {}
+    : assets_(assets), thread_(std::bind_front(&AttachmentKeeper::run, this), config) {}
 
-void AttachmentKeeper::follow(const Directory& directory) {
-  auto titles = std::make_shared<std::vector<Title>>();
-  for (const auto& [id, title] : directory.titles()) {
-    if (title.subtitles.empty() && title.about.poster == 0) continue;
-    titles->push_back(
-        {.id = id, .subtitles = title.subtitles, .about = {.poster = title.about.poster}});
-  }
+void AttachmentKeeper::follow(const Directory& directory, const std::vector<TitleId>& changed) {
   const std::scoped_lock lock(mutex_);
-  titles_ = std::move(titles);
+  for (const TitleId id : changed) {
+    const Title* title = directory.find(id);
+    if (title == nullptr || (title->subtitles.empty() && title->about.poster == 0)) {
+      titles_.erase(id);
+    } else {
+      titles_[id] = {
+          .id = id, .subtitles = title->subtitles, .about = {.poster = title->about.poster}};
+    }
+  }
+}
+
+std::optional<Title> AttachmentKeeper::attached_to(TitleId film) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = titles_.find(film);
+  return found == titles_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void AttachmentKeeper::run(const std::stop_token& stop, const store::StoreConfig& config) {
   store::Client client(config, std::chrono::seconds(3), stop);
   std::map<TitleId, Progress> known;
   while (store::rest(stop, kBetweenLooksForAttachments)) {
-    std::unique_lock lock(mutex_);
-    const auto titles = titles_;
-    lock.unlock();
     std::erase_if(known, [this](const auto& each) { return !assets_.holds(each.first); });
-    for (const Title& title : *titles) {
-      if (stop.stop_requested() || !assets_.holds(title.id)) continue;
+    for (const TitleId film : assets_.whole_films()) {
+      const std::optional<Title> listed = attached_to(film);
+      if (stop.stop_requested() || !listed) continue;
+      const Title& title = *listed;
       const Time now = std::chrono::steady_clock::now();
       Progress& progress = known[title.id];
       if (progress.poster == title.about.poster && now < progress.next_try) continue;

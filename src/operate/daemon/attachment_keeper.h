@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "base/core/directory.h"
@@ -21,7 +22,7 @@ class AttachmentKeeper {
   // Keeps the reference.
   AttachmentKeeper(const store::StoreConfig& config, media::AssetFolder& assets);
 
-  void follow(const Directory& directory);
+  void follow(const Directory& directory, const std::vector<TitleId>& changed);
 
  private:
   // Of a film's attachments, only the poster ever changes.
@@ -33,10 +34,12 @@ class AttachmentKeeper {
   void run(const std::stop_token& stop, const store::StoreConfig& config);
   bool keep(const Title& title, store::Client& client);
 
+  std::optional<Title> attached_to(TitleId film);
+
   media::AssetFolder& assets_;
   std::mutex mutex_;
-  std::shared_ptr<const std::vector<Title>> titles_;  // with no more than says what is attached
-  std::jthread thread_;                               // last, so that it ends first
+  std::map<TitleId, Title> titles_;  // with no more than says what is attached
+  std::jthread thread_;              // last, so that it ends first
 };
 
 }  // namespace kvod::daemon

@@ -36,18 +36,21 @@ FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets, const server:
 }
 
 // `kvod titles` goes by the directory too, so the two agree on what is lost.
-void FilmLibrary::directory_changed() {
-  replicator_.follow(shell_.directory());
-  attachments_.follow(shell_.directory());
+void FilmLibrary::directory_changed(const std::vector<TitleId>& titles) {
+  replicator_.follow(shell_.directory(), titles);
+  attachments_.follow(shell_.directory(), titles);
   if (!is_lookout(shell_.directory(), ServerId{shell_.node.name.id})) {
     silences_.reset();
   } else if (!silences_) {
     silences_.emplace(shell_.store);
   }
-  lost_.clear();
-  for (const Title* title :
-       replication::lost_films(ServerId{shell_.node.name.id}, shell_.directory())) {
-    if (shell_.generated().find(title->id) == nullptr) lost_.insert(title->name);
+  for (const TitleId title : placement_.affected(shell_.directory(), titles)) {
+    if (shell_.generated().find(title) == nullptr &&
+        replication::is_lost_to(ServerId{shell_.node.name.id}, shell_.directory(), title)) {
+      lost_.insert(title);
+    } else {
+      lost_.erase(title);
+    }
   }
 }
 
@@ -124,10 +127,14 @@ Troubles FilmLibrary::troubles() const {
                         Trouble::Grade::kNotice});
   }
   if (!lost_.empty()) {
+    const auto name_of = [this](TitleId id) -> std::string_view {
+      return shell_.directory().find(id)->name;
+    };
+    const std::string_view first_by_name = name_of(std::ranges::min(lost_, {}, name_of));
     troubles.push_back(
         {"film_lost", fmt::format("no server has a whole copy of \"{}\": bring back its servers "
                                   "and disks, or else ingest it again ({} lost; see `kvod titles`)",
-                                  *lost_.begin(), lost_.size())});
+                                  first_by_name, lost_.size())});
   }
   if (std::floor(disk.peak_kbps) > bitrate_kbps) {
     troubles.push_back(

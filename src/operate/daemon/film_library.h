@@ -1,5 +1,6 @@
 #pragma once
 
+#include "film/replication/placement_watch.h"
 #include "film/replication/replicator.h"
 #include "film/replication/stocktaker.h"
 #include "operate/daemon/attachment_keeper.h"
@@ -18,7 +19,7 @@ class FilmLibrary {
   // Keeps the references.
   FilmLibrary(Shell& shell, media::AssetFolder& assets, const server::Server& server);
 
-  void directory_changed();
+  void directory_changed(const std::vector<TitleId>& titles);
   void set_leaving(bool leaving) { leaving_ = leaving; }
 
   Json status() const;
@@ -33,8 +34,9 @@ class FilmLibrary {
   media::AssetFolder& assets_;
   const server::Server& server_;
   bool leaving_ = false;
-  std::set<std::string> lost_;  // the names of the films that belong here, and no server has
-  std::size_t awaited_ = 0;     // the titles on view that it lacks since its disk changed
+  replication::PlacementWatch placement_;
+  std::set<TitleId> lost_;   // the films that belong here, and no server has
+  std::size_t awaited_ = 0;  // the titles on view that it lacks since its disk changed
   Time review_awaited_at_;
   replication::Replicator replicator_;
   replication::Stocktaker stocktaker_;

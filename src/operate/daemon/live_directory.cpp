@@ -35,16 +35,16 @@ LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
   for (const Title& title : generated_.titles()) directory_.put(title);
 }
 
-void LiveDirectory::follow(const store::StoreConfig& store, std::function<void()> changed,
+void LiveDirectory::follow(const store::StoreConfig& store, Changed changed,
                            const std::optional<store::Follower::Node>& node) {
   changed_ = std::move(changed);
-  const auto on_change = [this](Time now) {
+  const auto on_change = [this](Time now, const std::vector<TitleId>& titles) {
     bool expecting = !std::exchange(has_read_store_, true);
     expecting |= expect_the_absent(directory_.servers, stored_.servers, expected_.servers);
     expecting |=
         expect_the_absent(directory_.access_nodes, stored_.access_nodes, expected_.access_nodes);
     if (expecting) stop_expecting_.set(now + kTimeToEnrol);
-    merge();
+    merge(titles);
   };
   follower_.emplace(store, stored_, loop_.poster(), on_change, node);
 }
@@ -78,24 +78,23 @@ void LiveDirectory::take_back_peers(Time now) {
   merge();
 }
 
-void LiveDirectory::merge() {
+void LiveDirectory::merge(const std::vector<TitleId>& titles) {
   directory_.servers = stored_.servers;
   directory_.servers.insert(expected_.servers.begin(), expected_.servers.end());
   directory_.learn_of_servers(stored_);
   directory_.access_nodes = stored_.access_nodes;
   directory_.access_nodes.insert(expected_.access_nodes.begin(), expected_.access_nodes.end());
 
-  directory_.purged = stored_.purged;
-  std::vector<TitleId> gone;
-  for (const auto& [id, title] : directory_.titles()) {
-    if (stored_.find(id) == nullptr && generated_.find(id) == nullptr) gone.push_back(id);
-  }
-  for (const TitleId id : gone) directory_.erase(id);
-  for (const auto& [id, title] : stored_.titles()) {
+  for (const TitleId id : titles) {
+    if (stored_.purged.contains(id)) directory_.purged.insert(id);
     const Title* known = directory_.find(id);
-    if (known == nullptr || *known != title) directory_.put(title);
+    if (const Title* stored = stored_.find(id)) {
+      if (known == nullptr || *known != *stored) directory_.put(*stored);
+    } else if (generated_.find(id) == nullptr) {
+      directory_.erase(id);
+    }
   }
-  changed_();
+  changed_(titles);
 }
 
 }  // namespace kvod::daemon

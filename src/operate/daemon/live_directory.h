@@ -18,9 +18,12 @@ class LiveDirectory {
  public:
   LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster);
 
+  // Takes the titles that have been put or erased.
+  using Changed = std::function<void(const std::vector<TitleId>&)>;
+
   // `changed` is called after the store's first answer or, failing that, once the node's own copy
   // has been read, and after each change.
-  void follow(const store::StoreConfig& store, std::function<void()> changed,
+  void follow(const store::StoreConfig& store, Changed changed,
               const std::optional<store::Follower::Node>& node = {});
   // A node may be cut from the store alone. It then stays for as long as it is heard, and an
   // access node of the cluster file comes back when it is heard again.
@@ -35,7 +38,7 @@ class LiveDirectory {
  private:
   void stop_expecting(Time now);
   void take_back_peers(Time now);
-  void merge();
+  void merge(const std::vector<TitleId>& titles = {});
 
   io::Loop& loop_;
   media::GeneratedCatalog generated_;
@@ -44,7 +47,7 @@ class LiveDirectory {
   Directory stored_;
   Directory directory_;
   bool has_read_store_ = false;
-  std::function<void()> changed_;
+  Changed changed_;
   const Service* service_ = nullptr;
   io::Timer stop_expecting_;
   io::Timer take_back_;

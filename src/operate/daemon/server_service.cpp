@@ -40,9 +40,9 @@ class ServerService final : public Service {
     library_.set_leaving(false);
   }
   void set_budget(double streams) override { server_.set_budget(from_streams(streams)); }
-  void directory_changed() override {
+  void directory_changed(const std::vector<TitleId>& titles) override {
     shelf_.directory_changed();
-    library_.directory_changed();
+    library_.directory_changed(titles);
     members_.set_on_duty(is_lookout(directory_, id_));
   }
 

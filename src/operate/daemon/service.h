@@ -27,7 +27,8 @@ class Service {
   virtual void give_up_films() {}
   virtual void undrain() = 0;  // undoes both
   virtual void set_budget(double streams) = 0;
-  virtual void directory_changed() {}
+  // With the titles that have been put or erased, which leaves out the generated ones.
+  virtual void directory_changed(const std::vector<TitleId>& /*titles*/) {}
   virtual bool hears(ServerId) const { return false; }
   virtual bool hears_peer(AccessId, Time) const { return false; }
   // The share of the time since the last call that the busiest thread ran or waited to.

@@ -97,11 +97,11 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name, const Make
 
 void Shell::run(Service& service) {
   // Until it has read the catalog the node is silent, rather than deny that titles exist.
-  const auto directory_changed = [&] {
+  const auto directory_changed = [&](const std::vector<TitleId>& titles) {
     const auto servers = std::views::values(directory().servers);
     udp_.expect_film_from({servers.begin(), servers.end()});
     port_.drive(service.endpoint());
-    service.directory_changed();
+    service.directory_changed(titles);
   };
   directory_.keep_what_is_heard_by(service);
   directory_.follow(store, directory_changed,

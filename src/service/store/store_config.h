@@ -45,8 +45,7 @@ struct StoreConfig {
   }
 };
 
-// Runs a task on the daemon's own thread, with the time there. It is called from other threads, and
-// must never run the task on those: tasks change what the daemon's thread reads with no lock.
+// Runs a task on the daemon's own thread, with the time there. Called from other threads.
 using Post = std::function<void(std::function<void(Time)>)>;
 
 }  // namespace kvod::store

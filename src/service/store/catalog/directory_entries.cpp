@@ -29,18 +29,23 @@ void erase_from(Directory& directory, std::string_view key) {
   if (key.starts_with(keys::kAccessNodes)) directory.access_nodes.erase(static_cast<AccessId>(id));
 }
 
-void put_into(Directory& directory, std::string_view key, std::string_view value) {
+std::vector<TitleId> put_into(Directory& directory, std::string_view key, std::string_view value) {
+  std::vector<TitleId> titles;
   const std::uint64_t id = keys::id_in(key);
   if (key.starts_with(keys::kFilms)) {
     Film film = decode_film(value);
     film.drop_editions(directory.purged);
-    for (const auto& [asset, edition] : film.editions) directory.put(film.title(edition));
+    for (const auto& [asset, edition] : film.editions) {
+      directory.put(film.title(edition));
+      titles.push_back(asset);
+    }
   }
   if (key.starts_with(keys::kOldTitles)) throw Error("a title of an earlier release is damaged");
   if (key.starts_with(keys::kPurged)) {
     const TitleId title = decode_name(value);
     directory.purged.insert(title);
     directory.erase(title);
+    titles.push_back(title);
   }
   if (key.starts_with(keys::kServers)) {
     put_server(directory, static_cast<ServerId>(id), decode_server(value));
@@ -48,18 +53,20 @@ void put_into(Directory& directory, std::string_view key, std::string_view value
   if (key.starts_with(keys::kAccessNodes)) {
     directory.access_nodes.insert_or_assign(static_cast<AccessId>(id), decode_node(value));
   }
+  return titles;
 }
 
 }  // namespace
 
-void apply(const Entry& entry, Directory& directory) {
+std::vector<TitleId> apply(const Entry& entry, Directory& directory) {
   if (entry.key == keys::kUpgraded) directory.has_old_titles = !entry.value.empty();
-  if (entry.value.empty()) return erase_from(directory, entry.key);
   try {
-    put_into(directory, entry.key, entry.value);
+    if (!entry.value.empty()) return put_into(directory, entry.key, entry.value);
+    erase_from(directory, entry.key);
   } catch (const Error& error) {
     spdlog::error("store: {}: {}", entry.key, error.what());
   }
+  return {};
 }
 
 }  // namespace kvod::store

@@ -6,7 +6,8 @@
 namespace kvod::store {
 
 // Carries one key under keys::kDirectory into `directory`; with no value, erases what it stands
-// for. A value that cannot be read is logged and left out.
-void apply(const Entry& entry, Directory& directory);
+// for. A value that cannot be read is logged and left out. Returns the titles that it has put
+// or purged.
+std::vector<TitleId> apply(const Entry& entry, Directory& directory);
 
 }  // namespace kvod::store

@@ -44,6 +44,10 @@ std::string DirectoryFile::failure() const {
 }
 
 void DirectoryFile::write_soon(Entries entries) {
+  fetch_and_write_soon([entries = std::move(entries)] { return entries; });
+}
+
+void DirectoryFile::fetch_and_write_soon(std::function<Entries()> entries) {
   const std::scoped_lock lock(mutex_);
   unwritten_ = std::move(entries);
   arrived_.notify_one();
@@ -52,11 +56,11 @@ void DirectoryFile::write_soon(Entries entries) {
 // What is unwritten at the stop is written then.
 void DirectoryFile::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (arrived_.wait(lock, stop, [&] { return unwritten_.has_value(); })) {
-    Entries entries = std::exchange(unwritten_, {}).value();
+  while (arrived_.wait(lock, stop, [&] { return unwritten_ != nullptr; })) {
+    std::function<Entries()> entries = std::exchange(unwritten_, {});
     lock.unlock();
     try {
-      const auto bytes = static_cast<std::int64_t>(write(entries));
+      const auto bytes = static_cast<std::int64_t>(write(entries()));
       note_failure("");
       rest(stop, bytes * kRestForEachByte);
       lock.lock();

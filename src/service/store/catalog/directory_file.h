@@ -3,6 +3,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <filesystem>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -19,6 +20,9 @@ class DirectoryFile {
 
   std::optional<Entries> read() const;  // nothing if it is missing or damaged
   void write_soon(Entries entries);
+  // `entries` is called on the file's own thread when the write begins, so that a large directory
+  // is copied once for each write, and not for each change.
+  void fetch_and_write_soon(std::function<Entries()> entries);
   std::string failure() const;  // of the last write; empty if that worked
 
  private:
@@ -32,7 +36,7 @@ class DirectoryFile {
   mutable std::mutex mutex_;
   std::string failure_;
   std::condition_variable_any arrived_;
-  std::optional<Entries> unwritten_;
+  std::function<Entries()> unwritten_;
   std::jthread thread_;  // last, so that it ends before the rest is destroyed
 };
 

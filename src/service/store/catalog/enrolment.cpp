@@ -16,6 +16,10 @@ using namespace std::chrono_literals;
 constexpr Duration kPatience = 3s;
 constexpr Duration kLongestRenewal = 5s;  // so soon, a node is back in a store that was emptied
 
+std::int64_t revision_in(const Json& get_result) {
+  return found(get_result).value_or(Entry{}).revision;
+}
+
 }  // namespace
 
 Enrolment::Enrolment(const StoreConfig& config, ServerId id, const ServerEntry& entry,
@@ -34,20 +38,30 @@ void Enrolment::amend(const ServerEntry& entry) {
   amended_.notify_one();
 }
 
-// Each renewal compares the value too, which mends it if an older request took effect late.
+// Each renewal checks the entry too, which mends it if an older request took effect late. It goes
+// by the revision, as a server's value lists every film on its disk.
 void Enrolment::stay_enrolled(const std::stop_token& stop, const StoreConfig& config,
                               const std::string& key, Duration gone_after) {
   Client client(config, kPatience, stop);
   const Json renewal = put(std::string(keys::kRenewed) + key,
                            std::to_string(gone_after / std::chrono::milliseconds(1)));
+  Json key_alone = one_key(key);
+  key_alone["keys_only"] = true;
+  const Json look = get(std::move(key_alone));
   std::string stored;
+  std::int64_t stored_at = 0;
   while (true) {
     const std::string value = await_change(stop, stored, std::min(gone_after / 4, kLongestRenewal));
     if (stop.stop_requested()) return;
     try {
+      if (value == stored &&
+          revision_in(client.commit({look, renewal}).results.at(0)) == stored_at) {
+        continue;
+      }
       Json unleased = one_key(key);  // an earlier release put it on a lease
       unleased.update({{"target", "LEASE"}, {"lease", "0"}});
-      client.commit({when({unleased, has_value(key, value)}, {}, {put(key, value)}), renewal});
+      const Json write = when({unleased, has_value(key, value)}, {}, {put(key, value)});
+      stored_at = revision_in(client.commit({write, look, renewal}).results.at(1));
       stored = value;
     } catch (const std::exception& error) {
       spdlog::debug("store: not enrolled: {}", error.what());

@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
+#include "base/core/random.h"
+#include "base/os/entropy.h"
 #include "service/store/backup/offers.h"
 #include "service/store/backup/stored_catalog.h"
 #include "service/store/catalog/directory_entries.h"
@@ -15,16 +18,22 @@
 namespace kvod::store {
 
 using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
 
-// Reads everything, watches from there, and starts over when the watch is lost. Only differences
-// reach the daemon, so starting over costs it nothing.
+// A member's failure ends the watches of a third of all nodes. The larger the catalog, the longer
+// the time over which they read it again: five minutes for 60,000 titles.
+constexpr Duration kSpreadForEachEntry = 5ms;
+
+// Reads everything, and watches from there. A watch that is lost goes on at another member. But a
+// watch is one member's word, so everything is then read again when this node's turn comes. Only
+// differences reach the daemon.
 class Follower::Reader {
  public:
-  Reader(const StoreConfig& config, Directory& directory, Post post,
-         std::function<void(Time)> changed, const std::optional<Node>& node)
+  Reader(const StoreConfig& config, Directory& directory, Post post, Changed changed,
+         const std::optional<Node>& node)
       : directory_(directory),
         post_(std::move(post)),
-        changed_(std::make_shared<std::function<void(Time)>>(std::move(changed))),
+        changed_(std::make_shared<Changed>(std::move(changed))),
         name_(node ? node->name : ""),
         reports_its_folder_(node && node->makes_folder),
         file_(node ? std::make_unique<DirectoryFile>(node->folder / "catalog", node->makes_folder)
@@ -37,18 +46,27 @@ class Follower::Reader {
  private:
   void run(const StoreConfig& config, const std::stop_token& stop) {
     Client client(config, 2s, stop);
+    Random random(os::fresh_seed());
+    std::optional<WatchCursor> cursor;
+    Time read_at{};
     bool warned = false;
     do {
       // Again at each try, as a disk may be mounted late.
       const bool remembers = !has_told_ && recall();
       try {
-        const std::int64_t revision = read_all(client);
-        if (file_) make_offer(client, name_, memory_.unlisted());
-        warned = false;
-        client.watch(keys::kDirectory, revision,
-                     [this](std::vector<Entry> changes) { hear(std::move(changes)); });
+        if (Clock::now() >= read_at) {
+          cursor.emplace(read_all(client));
+          if (file_) make_offer(client, name_, memory_.unlisted());
+          read_at = kNever;
+          warned = false;
+        }
+        client.watch(keys::kDirectory, cursor.value(), std::bind_front(&Reader::hear, this),
+                     read_at);
       } catch (const std::exception& error) {
         if (stop.stop_requested()) return;
+        const bool may_resume = dynamic_cast<const Unanswered*>(&error) != nullptr;
+        const auto turn = may_resume ? random.below(memory_.known().size() + 1) : 0;
+        if (!may_resume || read_at == kNever) read_at = Clock::now() + turn * kSpreadForEachEntry;
         if (remembers && !has_told_) pass_on({});
         if (std::exchange(warned, true)) continue;
         spdlog::warn("store: keeping the last directory: {}", error.what());
@@ -58,6 +76,7 @@ class Follower::Reader {
 
   bool recall() {
     std::optional<Entries> entries = file_ ? file_->read() : std::nullopt;
+    const std::scoped_lock lock(mutex_);
     if (entries) memory_ = DirectoryMemory(std::move(*entries));
     return entries.has_value();
   }
@@ -85,9 +104,12 @@ class Follower::Reader {
   }
 
   void pass_on(std::vector<Entry> changes) {
-    memory_.learn(changes);
+    {
+      const std::scoped_lock lock(mutex_);
+      memory_.learn(changes);
+    }
     unlisted_titles_ = memory_.lead();
-    if (file_) file_->write_soon(memory_.known());
+    if (file_) file_->fetch_and_write_soon(std::bind_front(&Reader::copy_known, this));
     if (!std::exchange(has_told_, true)) {
       changes.clear();
       for (const auto& [key, value] : memory_.known()) changes.push_back({key, value});
@@ -96,25 +118,34 @@ class Follower::Reader {
            changes = std::move(changes)](Time now) {
       const auto changed = weak.lock();
       if (!changed) return;
-      for (const Entry& change : changes) apply(change, directory);
-      (*changed)(now);
+      std::vector<TitleId> titles;
+      for (const Entry& change : changes) {
+        std::ranges::copy(apply(change, directory), std::back_inserter(titles));
+      }
+      (*changed)(now, titles);
     });
+  }
+
+  Entries copy_known() const {
+    const std::scoped_lock lock(mutex_);
+    return memory_.known();
   }
 
   Directory& directory_;
   Post post_;
-  std::shared_ptr<std::function<void(Time)>> changed_;  // tasks hold it weakly
+  std::shared_ptr<Changed> changed_;  // tasks hold it weakly
   std::string name_;
-  bool reports_its_folder_;  // a server's folder is its disk, which has troubles of its own
-  std::unique_ptr<DirectoryFile> file_;
+  bool reports_its_folder_;   // a server's folder is its disk, which has troubles of its own
+  mutable std::mutex mutex_;  // held to change what `memory_` knows, or to read it for `file_`
   DirectoryMemory memory_;
+  std::unique_ptr<DirectoryFile> file_;
   std::atomic<std::size_t> unlisted_titles_ = 0;
   bool has_told_ = false;  // the daemon has had a whole directory
   std::jthread thread_;    // last, so that it ends before the rest is destroyed
 };
 
-Follower::Follower(const StoreConfig& config, Directory& directory, Post post,
-                   std::function<void(Time)> changed, const std::optional<Node>& node)
+Follower::Follower(const StoreConfig& config, Directory& directory, Post post, Changed changed,
+                   const std::optional<Node>& node)
     : reader_(
           std::make_unique<Reader>(config, directory, std::move(post), std::move(changed), node)) {}
 

@@ -27,10 +27,13 @@ class Follower {
     bool makes_folder = true;  // not a server, whose folder is missing while its disk is away
   };
 
+  // Takes the titles that have been put or purged.
+  using Changed = std::function<void(Time, const std::vector<TitleId>&)>;
+
   // `changed` is called after the first whole reading, even of an empty store, and after every
   // change from then on. A Title's address stays the same until the title is erased.
-  Follower(const StoreConfig& config, Directory& directory, Post post,
-           std::function<void(Time)> changed, const std::optional<Node>& node = {});
+  Follower(const StoreConfig& config, Directory& directory, Post post, Changed changed,
+           const std::optional<Node>& node = {});
   ~Follower();
 
   Troubles troubles() const;

@@ -4,7 +4,6 @@
 #include <random>
 
 #include "service/store/etcd/claims.h"
-#include "service/store/etcd/watch_cursor.h"
 
 namespace kvod::store {
 namespace {
@@ -245,18 +244,17 @@ std::vector<Entry> Client::read_all(Json range) {
   return entries;
 }
 
-void Client::watch(std::string_view prefix, std::int64_t revision,
-                   const std::function<void(std::vector<Entry>)>& on_changes) {
+void Client::watch(std::string_view prefix, WatchCursor& cursor,
+                   const std::function<void(std::vector<Entry>)>& on_changes, Time until) {
   Json request = keys_under(prefix);
-  request["start_revision"] = std::to_string(revision + 1);
+  request["start_revision"] = std::to_string(cursor.resume_after() + 1);
   request["progress_notify"] = true;
   std::uint64_t term = 0;
-  WatchCursor cursor(revision);
   Freshness freshness(Client(config_, patience_, stop_));
   MemberLink& member = members_[current_];
   const auto on_line = [&](std::string_view line) {
     const Json result = parse_answer(line).value("result", Json::object());
-    if (result.value("canceled", false)) throw Unanswered("the store ended a watch");
+    if (result.value("canceled", false)) throw Error("the store ended a watch");
     std::vector<Entry> changes = cursor.advance(result);
     if (!changes.empty()) on_changes(std::move(changes));
     // A member joins, at a new address too, only with a change of leader.
@@ -265,11 +263,12 @@ void Client::watch(std::string_view prefix, std::int64_t revision,
     if (std::exchange(term, now) != now) member.forget_verdict();
     check_soundness();
     if (!result.value("created", false)) freshness.check(cursor.reached());
+    return Clock::now() < until;
   };
   try {
     member.etcd().listen("/v3/watch", Json{{"create_request", request}}.dump(), kWatchSilence,
                          on_line);
-  } catch (const Unanswered&) {
+  } catch (const Error&) {
     move_on();
     throw;
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "service/store/etcd/member_link.h"
+#include "service/store/etcd/watch_cursor.h"
 
 namespace kvod::store {
 
@@ -43,10 +44,11 @@ class Client {
                           const std::function<void(Entry)>& visit);
   std::vector<Entry> read_all(Json range);
 
-  // Passes on each batch of changes under `prefix` after `revision`; an erased key has no value.
-  // Throws Error once the member is lost or lags the store, or `stop` is requested.
-  [[noreturn]] void watch(std::string_view prefix, std::int64_t revision,
-                          const std::function<void(std::vector<Entry>)>& on_changes);
+  // Passes on each batch of changes under `prefix` that `cursor` has not passed; an erased key has
+  // no value. Returns soon after `until`. Throws Unanswered once the member is lost or lags the
+  // store, or `stop` is requested, and another Error if no member can go on from `cursor`.
+  void watch(std::string_view prefix, WatchCursor& cursor,
+             const std::function<void(std::vector<Entry>)>& on_changes, Time until = kNever);
 
  private:
   // How long a member is given for one try.

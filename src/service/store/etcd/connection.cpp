@@ -198,7 +198,7 @@ std::string Connection::call(std::string_view method, std::string_view message, 
 bool Connection::is_open() const { return channel_->is_open(); }
 
 void Connection::listen(std::string_view path, std::string body, Duration silence,
-                        const std::function<void(std::string_view)>& on_line) {
+                        const std::function<bool(std::string_view)>& on_line) {
   channel_->send(http::verb::post, path, std::move(body), Clock::now() + silence);
   Parser parser;
   parser.body_limit(std::numeric_limits<std::uint64_t>::max());
@@ -210,7 +210,7 @@ void Connection::listen(std::string_view path, std::string body, Duration silenc
     }
     for (std::size_t end = unread.find('\n'); end != std::string::npos; end = unread.find('\n')) {
       try {
-        on_line(std::string_view(unread).substr(0, end));
+        if (!on_line(std::string_view(unread).substr(0, end))) return channel_->close();
       } catch (...) {
         channel_->close();  // the rest of this answer must not be taken for the next one
         throw;

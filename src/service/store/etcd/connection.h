@@ -35,9 +35,10 @@ class Connection {
   // While it is, the same process answers.
   bool is_open() const;
 
-  // A POST whose answer has no end. Passes on its lines until none has come for `silence`.
-  [[noreturn]] void listen(std::string_view path, std::string body, Duration silence,
-                           const std::function<void(std::string_view line)>& on_line);
+  // A POST whose answer has no end. Passes on its lines until `on_line` returns false, and
+  // fails if none has come for `silence`.
+  void listen(std::string_view path, std::string body, Duration silence,
+              const std::function<bool(std::string_view line)>& on_line);
 
  private:
   class Channel;

@@ -5,13 +5,17 @@
 namespace kvod::store {
 
 std::vector<Entry> WatchCursor::advance(const Json& message) {
+  const Json header = message.value("header", Json::object());
+  const std::uint64_t cluster = number_in(header, "cluster_id");
+  if (cluster_.value_or(cluster) != cluster) throw Error("the store has been made anew");
+  cluster_ = cluster;
   // A header has the member's newest revision, which is the watch's own only in a notice of
   // progress. A watch that is catching up gets 1,000 revisions at a time under that same header.
   const auto events = message.find("events");
   if (events == message.end()) {
     if (!message.value("created", false)) {
-      const std::uint64_t revision = number_in(message.value("header", Json::object()), "revision");
-      reached_ = std::max(reached_, static_cast<std::int64_t>(revision));
+      reached_before_ = reached_;
+      reached_ = std::max(reached_, static_cast<std::int64_t>(number_in(header, "revision")));
     }
     return {};
   }

@@ -47,5 +47,17 @@ TEST(WatchCursor, LosesNoChangeThatANoticeOfProgressHasOvertaken) {
   EXPECT_THAT(cursor.advance(message(12, {12})), ElementsAre(of_revision(12)));
 }
 
+TEST(WatchCursor, IsResumedFromBeforeTheLatestNoticeAndOnlyInTheSameStore) {
+  WatchCursor cursor(10);
+  cursor.advance(message(20));
+  cursor.advance(message(30));
+  EXPECT_EQ(cursor.resume_after(), 20);
+  cursor.advance(message(30, {29}));
+  EXPECT_EQ(cursor.resume_after(), 29);
+  Json of_another = message(40, {40});
+  of_another["header"]["cluster_id"] = "7";
+  EXPECT_THROW(cursor.advance(of_another), Error);
+}
+
 }  // namespace
 }  // namespace kvod::store

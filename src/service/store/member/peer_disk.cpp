@@ -98,22 +98,16 @@ void PeerDisk::copy(std::string_view folder, const Listing::value_type& file, co
 void PeerDisk::copy_live_database(const fs::path& to) {
   media::File out(to, media::File::Mode::kWrite);
   std::uint64_t offset = 0;
-  bool whole = false;
-  try {
-    etcd_.listen("/v3/maintenance/snapshot", "{}", kSilence, [&](std::string_view line) {
-      const Json result = parse_answer(line).value("result", Json::object());
-      std::string bytes;
-      if (!absl::Base64Unescape(result.value("blob", ""), &bytes) || bytes.empty()) {
-        throw Unanswered("the leader sends no database");
-      }
-      out.write(offset, view_of(bytes));
-      offset += bytes.size();
-      whole = number_in(result, "remaining_bytes") == 0;
-      if (whole) throw Unanswered("only a digest follows");
-    });
-  } catch (const Unanswered&) {
-    if (!whole) throw;
-  }
+  etcd_.listen("/v3/maintenance/snapshot", "{}", kSilence, [&](std::string_view line) {
+    const Json result = parse_answer(line).value("result", Json::object());
+    std::string bytes;
+    if (!absl::Base64Unescape(result.value("blob", ""), &bytes) || bytes.empty()) {
+      throw Unanswered("the leader sends no database");
+    }
+    out.write(offset, view_of(bytes));
+    offset += bytes.size();
+    return number_in(result, "remaining_bytes") > 0;  // only a digest follows the last
+  });
 }
 
 void PeerDisk::read_log(std::uint64_t first, const std::function<bool(const wal::Record&)>& visit) {

@@ -65,7 +65,8 @@ void StopListFollower::run(const StoreConfig& config, const std::stop_token& sto
     if (known_.empty()) recall();
     try {
       give_back_lost_orders(client);
-      client.watch(keys::kStopList, read_all(client), [this](std::vector<Entry> entries) {
+      WatchCursor cursor(read_all(client));
+      client.watch(keys::kStopList, cursor, [this](std::vector<Entry> entries) {
         if (std::ranges::count_if(entries, std::bind_front(&StopListFollower::note, this)) > 0) {
           memory_.write(known_);
         }
