@@ -27,7 +27,9 @@ Matroska offers its tracks as alternatives, so there two such are two tracks. To
 
 At first any stereo stream passed for a whole mix. An independent test then gave 5.1 as three pairs with a silent LFE, and it played with no dialogue.
 Now every mix that is only presumed is held against the channels beside it. A silent LFE across streams is refused and not taken for 5.1, since stereo, mono and a second stereo look the same.
-Still taken wrongly, with no labels or names: L C R LFE Ls Rs whose correlations do not show it, a mix of three or four channels with no LFE that begins with a stereo stream, and 5.0 in compressed streams.
+A mix with no LFE still passed for separate tracks, and I first called that incurable: one test wanted stereo and a mono stream kept apart, and another wanted the very same samples refused.
+The first test was the guess. A mono stream beside two or more channels may now be their centre, and is refused unless the first channel has its sound too, or is compressed stereo among fewer than five.
+Nothing can tell these from what they are taken for, with no labels or names: L C R LFE Ls Rs whose correlations do not show it, and L C R S as two stereo streams.
 
 Data in PCM is dropped and not decoded: FFmpeg cannot make Dolby E, so a decoder's path would have no test. A master with no other sound is refused.
 
@@ -53,7 +55,8 @@ A stretch of over 0.5 s is refused. `--gaps mark` puts the slate in its place, s
 A pause in the timestamps is not enough, since slide shows have those: it takes damage, a break in the sound, or motion that breaks off.
 At first a film whose steps were over 2% uneven was excused every pause. So a master that lacked 6 s passed if it also dropped one frame in 30.
 Now each pause is held against the 12 pictures on either side. A sound film that runs at 6 a second, holds a picture for 9 more and goes on at 30 is why a change of rate excuses that many.
-Timestamps cannot tell a still screen from a loss. So a recorded screen that moves more than it stands needs `--gaps hide`, and a film of which only brief scraps are left passes for slides.
+Timestamps cannot tell a still screen from a loss. At first a film that mostly stood still was excused as slides, and so a film of which only brief scraps were left passed too. That exception is gone, and a recorded screen needs `--gaps hide`.
+The likeness of the pictures across a hold would excuse fades, but fast motion makes every step as unlike as a loss. That was not built.
 Nothing in a cleanly cut MPEG-TS shows the cut, so its length is held against its package's `Run_Time`.
 
 ## Wrong guesses

@@ -223,16 +223,17 @@ def test_other_unevenness_excuses_no_missing_stretch(bench, rate, kept):
     assert "pictures are missing" in bench.refusal(film)
 
 
-@pytest.mark.xfail(reason="its timestamps are those of slides", raises=AssertionError)
 def test_brief_scraps_of_a_film_are_refused(bench):
     film = make(bench / "a.mkv", *counter(7, more=",select='lt(mod(t,3),1)'"), *tones(7, 400),
                 "-fps_mode", "vfr", *KEPT)
     assert "pictures are missing" in bench.refusal(film)
 
 
-def test_slides_with_moving_transitions_are_not_missing_pictures(bench):
+def test_slides_with_moving_transitions_look_like_scraps_and_need_a_choice(bench):
     slides = counter(13, more=",select='lt(mod(n,100),25)'")
-    held = bench.ingest(make(bench / "a.mkv", *slides, *tones(13, 400), "-fps_mode", "vfr", *KEPT))
+    film = make(bench / "a.mkv", *slides, *tones(13, 400), "-fps_mode", "vfr", *KEPT)
+    assert "--gaps hide" in bench.refusal(film)
+    held = bench.ingest(film, "--gaps", "hide")
     assert numbers(held)[:101] == [*range(25), *[24] * 75, 100]
 
 

@@ -132,8 +132,9 @@ def test_sides_that_are_first_and_third_are_not_in_the_usual_order(tmp_path, nam
     assert "--sound" in kvod("ingest", "--dry-run", film, expect=1).stderr
 
 
-@pytest.mark.xfail(reason="its streams look like alternatives", raises=AssertionError)
-@pytest.mark.parametrize("codec, order", [("pcm_s24le", "L+R C"), ("aac", "L R C Ls Rs")])
+@pytest.mark.parametrize("codec, order", [
+    ("pcm_s24le", "L+R C"), ("pcm_s24le", "C L+R"), ("aac", "L R C"), ("aac", "L R C Ls Rs"),
+    ("aac", "L+R C Ls+Rs")])
 def test_a_spread_mix_with_no_effects_is_refused(tmp_path, codec, order):
     film = master(tmp_path / "a.mov", *in_order(order), options=["-c:a", codec])
     assert "--sound" in kvod("ingest", "--dry-run", film, expect=1).stderr
@@ -183,7 +184,7 @@ def mix_with_speech(pitch):
     ("a.mxf", [*sides_with_speech(), *monos(0, 0)], [[[300, 700], [500, 700]]]),
     ("a.mxf", monos(0, 300), [[[300]]]),
     ("a.mxf", [(0, 0), (300, 500)], [STEREO, [[], []]]),
-    ("a.mov", [(300, 500), (700,)], [STEREO, [[700]]]),
+    ("a.mov", [mix_with_speech(700), (700,)], [[[300, 700], [500, 700]], [[700]]]),
 ])
 def test_channels_with_no_labels_whose_sound_leaves_no_doubt(bench, name, streams, wanted):
     assert heard(bench.ingest(master(bench / name, *streams))) == wanted
@@ -201,6 +202,13 @@ def test_other_channels_with_no_labels_need_a_choice(bench, streams, choices, wa
     assert "--sound" in bench.refusal(film)
     assert heard(bench.ingest(film, *(f"--sound={each}" for each in choices))) == wanted
     assert bench.printed["languages"] == (["eng", "fra"] if len(choices) == 2 else ["und"])
+
+
+@pytest.mark.parametrize("codec, choices", [
+    ("aac", []), ("pcm_s24le", ["--sound=1,2", "--sound=3"])])
+def test_stereo_and_an_unrelated_mono_track_stay_apart(bench, codec, choices):
+    film = master(bench / "a.mov", (300, 500), (700,), options=["-c:a", codec])
+    assert heard(bench.ingest(film, *choices)) == [STEREO, [[700]]]
 
 
 def test_mono_tracks_in_two_languages_stay_apart(bench):

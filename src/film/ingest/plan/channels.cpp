@@ -137,6 +137,18 @@ bool belie_usual_order(Channels channels) {
           !channels[1].meter->carries(*channels[kCentre].meter));
 }
 
+// Whether a mono stream may hold the dialogue that the channels beside it lack. Compressed stereo
+// is a finished mix, unless there are enough channels beside it for surround.
+bool may_be_the_centre(Channels mix, Channels peers) {
+  const std::size_t heard = count_sound(peers);
+  if (mix.size() != 1 || heard <= kCentre) return false;
+  const Channel& first = *std::ranges::find_if(
+      peers, [&](const Channel& each) { return each.is_sound() && each.number != mix[0].number; });
+  const bool is_finished = first.is(Form::kCompressed) && first.siblings() == 2 &&
+                           first.number < mix[0].number && heard < kSurround - 1;
+  return !is_finished && !first.meter->carries(*mix[0].meter);
+}
+
 // Takes the master's channels from first to last. Each rule takes some from the front of the rest,
 // or says that it does not apply.
 class Arranger {
@@ -196,7 +208,9 @@ class Arranger {
     const std::vector<Channel> peers = presumed_beside(mix[0]);
     const bool needs_proof = !mix[0].is(Form::kCompressed) && count_sound(peers) >= kSurround - 1;
     const bool is_stereo = mix.size() == 2 && mix[0].meter->sounds_like(*mix[1].meter);
-    if (show_surround(peers) || (needs_proof && !is_stereo)) refuse(peers);
+    if (show_surround(peers) || (needs_proof && !is_stereo) || may_be_the_centre(mix, peers)) {
+      refuse(peers);
+    }
   }
 
   // The channels of the next stream, if none of them has been taken.

@@ -7,9 +7,8 @@ namespace {
 
 constexpr Seconds kLongestBlink = 0.5;  // what one lost packet costs, up to the next key frame
 constexpr double kMostBlinkingShare = 0.01;
-constexpr double kLongestEvenStep = 1.6;   // pulldown shows a frame for two fields or three
-constexpr Seconds kLongestTransition = 2;  // from one slide to the next
-constexpr std::size_t kNeighbours = 12;    // the pictures by which a rate is known
+constexpr double kLongestEvenStep = 1.6;  // pulldown shows a frame for two fields or three
+constexpr std::size_t kNeighbours = 12;   // the pictures by which a rate is known
 
 struct Picture {
   Seconds time = 0;
@@ -42,20 +41,6 @@ Seconds median_step(std::span<const Picture> pictures) {
   }
   std::ranges::sort(steps);
   return steps.empty() ? 0 : steps[(steps.size() - 1) / 2];
-}
-
-// Slides and recorded screens stand still again and again, for most of their length, and move only
-// briefly in between.
-bool is_a_slide_show(std::span<const Picture> pictures) {
-  int holds = 0;
-  Seconds still = 0;
-  Seconds moving = 0;
-  for (std::size_t at = 1; at < pictures.size(); ++at) {
-    const Gap step{pictures[at - 1].time, pictures[at].time};
-    if (is_a_stretch(step)) ++holds;
-    (is_a_stretch(step) ? still : moving) += step.length();
-  }
-  return holds > 1 && moving < std::min(still, holds * kLongestTransition);
 }
 
 // The rate may change within a film, so a step is held against the slower of its two sides. Just
@@ -107,7 +92,6 @@ std::vector<Gap> find_gaps(const Tracks& tracks, const Survey& survey) {
   const std::vector<Gap> breaks = breaks_in_sound(tracks);
   const bool damaged =
       survey.skipped_bytes > 0 || std::ranges::any_of(tracks.picture, &Stream::errors);
-  const bool slides = is_a_slide_show(pictures);
 
   std::vector<Gap> gaps;
   // A recording begins wherever it was started, and may take a while to have a whole picture.
@@ -119,9 +103,7 @@ std::vector<Gap> find_gaps(const Tracks& tracks, const Survey& survey) {
   for (const auto& [gap, breaks_motion] : pauses) {
     const auto silence = std::ranges::upper_bound(breaks, gap.start, {}, &Gap::end);
     const bool lacks_sound = silence != breaks.end() && silence->start < gap.end;
-    if (damaged || lacks_sound || (breaks_motion && !slides)) {
-      gaps.push_back(gap);
-    }
+    if (damaged || lacks_sound || breaks_motion) gaps.push_back(gap);
   }
   const Seconds bearable = std::max(kLongestBlink, kMostBlinkingShare * pictures.back().time);
   if (std::ranges::none_of(gaps, is_a_stretch) && total_length(gaps) <= bearable) return {};
