@@ -70,5 +70,18 @@ By 3.0.0 a run took 2,099 s, about 25 minutes of it in timed tests, eight at onc
 
 The timed tests alone take over ten minutes, so twelve for a run after a small change is out of reach until clusters and ingests cost less.
 
+Another failure was chance, and the test was wrong. It held one real run of 100 viewers to within 5% of `plan`, with a synch buffer that was full. Which merges fit such a buffer is chaotic.
+This is how far `plan`'s server streams lay from `simulate`'s, over 18 seeds:
+
+| Viewers | Buffer for each | Mean | Standard deviation | Worst |
+|---|---|---|---|---|
+| 100 | 2 s | 1.3% | 5.3% | 15.9% |
+| 400 | 2 s | 1.1% | 2.1% | 4.2% |
+| 400, for twice as long | 2 s | 1.2% | 2.3% | 3.7% |
+| 400 | 8 s | 1.5% | 1.2% | 3.5% |
+| 800 | 8 s | 1.0% | 0.6% | 2.1% |
+
+So the test had passed by the luck of its seed. The 5% stays. The real run is now the last row, and the full buffer is compared in virtual time, over six seeds of the second.
+
 One failure that looked like chance was a bug. A paused `kvod watch` kept changing nodes, so a drain was let through. A repeated beacon waits for the port's next call, and is dated no earlier than
 the owner's last call. `kvod watch` had begun to call every 100 ms, so its box saw breaks in the beacon. No beacon now waits for a second after such a call.

@@ -44,6 +44,17 @@ def settings(*pairs: str) -> list[str]:
     return [f"--set={pair}" for pair in pairs]
 
 
+def evening(viewers: int, buffer_s_each: int) -> list[str]:
+    """The changes that make the small scenario one of 45 s, in which many streams are shared."""
+    titles = viewers * 8 // 100
+    return [
+        "duration_s=45", "measure_from_s=15", f"catalog.titles={titles}",
+        "catalog.bitrate_kbps=100", f"cluster.synch_buffer_s={buffer_s_each * viewers}",
+        f"cluster.server_streams={viewers}", f"cluster.access_streams={viewers}",
+        f"audience.0.titles.ranks=[1, {titles}]", f"audience.0.viewers={viewers}",
+        "audience.0.arrive_s=[0, 10]", "audience.0.controls_per_hour=30"]
+
+
 def report(out: Path) -> Any:
     return json.loads((out / "report.json").read_text())
 

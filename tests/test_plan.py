@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import ROOT, SMALL, kvod, report, settings
+from harness import ROOT, SMALL, evening, kvod, report, settings
 
 FRIDAY_SMALL = ROOT / "scenarios" / "friday-small.toml"
 
@@ -17,6 +17,17 @@ def test_no_budget_is_passed_and_no_admitted_viewer_refused(tmp_path, name):
     planned = report_of("plan", ROOT / "scenarios" / f"{name}.toml", tmp_path)
     assert (planned["violations"]["budget"], planned["violations"]["refusal"]) == (0, 0)
     assert (planned["sessions_refused"] > 0) == (name == "overload")
+
+
+def test_plan_and_simulate_agree_on_the_streams_when_the_buffer_is_full(tmp_path):
+    changes = evening(viewers=400, buffer_s_each=2)
+    plans, simulations = (
+        [report_of(mode, SMALL, tmp_path / f"{mode}{seed}", *changes, f"seed={seed}")
+         for seed in range(1, 7)] for mode in ("plan", "simulate"))
+    assert all(each["synch_buffer_peak_s"] > 0.95 * 800 for each in simulations)
+    for key in ("server_streams_mean", "plant_streams_mean"):
+        planned, simulated = (sum(each[key] for each in runs) for runs in (plans, simulations))
+        assert planned == pytest.approx(simulated, rel=0.05), key
 
 
 def test_the_number_of_threads_changes_nothing(tmp_path):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import KVOD, ROOT, SMALL, history, kvod, report, settings, wait_until
+from harness import KVOD, ROOT, SMALL, evening, history, kvod, report, settings, wait_until
 
 
 def scenario_with(folder, *faults):
@@ -106,19 +106,11 @@ def test_grey_faults_bite_and_boxes_stay_in_their_hub(tmp_path):
 
 
 def test_plan_simulate_and_run_agree_on_the_streams(tmp_path):
-    changes = [
-        "duration_s=45",
-        "measure_from_s=15",
-        "catalog.titles=8",
-        "catalog.bitrate_kbps=100",
-        "cluster.synch_buffer_s=200",
-        "audience.0.titles.ranks=[1, 8]",
-        "audience.0.viewers=100",
-        "audience.0.controls_per_hour=30",
-    ]
+    """A full synch buffer makes one run's streams chaotic, so test_plan.py compares many."""
+    changes = settings(*evening(viewers=800, buffer_s_each=8))
     modes = "plan", "simulate", "run"
     for mode in modes:
-        kvod(mode, SMALL, "--out", tmp_path / mode, *settings(*changes))
+        kvod(mode, SMALL, "--out", tmp_path / mode, *changes)
     plan, simulate, run = (report(tmp_path / mode) for mode in modes)
     assert plan["server_streams_mean"] < 0.75 * plan["viewers_mean"], "too little is shared"
     for other in (simulate, run):
