@@ -27,20 +27,28 @@ ClockOffset ask_offset(Connection guard, std::optional<ClockOffset> known) {
   return known && *known > least && *known <= date + 1ms - asked ? *known : least;
 }
 
+bool is_a_majority(std::span<const std::optional<ClockOffset>> members) {
+  return 2 * std::count(members.begin(), members.end(), std::nullopt) < std::ssize(members);
+}
+
 }  // namespace
 
 std::optional<ClockOffset> agree_on_offset(std::span<const std::optional<ClockOffset>> members,
-                                           ClockOffset own) {
+                                           std::optional<ClockOffset> own) {
   std::vector<ClockOffset> known;
   for (const std::optional<ClockOffset>& member : members) {
     if (member) known.push_back(*member);
   }
   if (known.empty()) return std::nullopt;
-  if (known.size() == 1 && members.size() > 1) {
-    return std::chrono::abs(known[0] - own) < kClocksAgree ? std::optional(known[0]) : std::nullopt;
-  }
-  if (known.size() < members.size()) known.push_back(own);
   std::ranges::sort(known);
+  const bool agree = known.size() > 1 && known.back() - known.front() < kClocksAgree;
+  if (known.size() == members.size() || (agree && !own)) return known[known.size() / 2];
+  if (!own) return std::nullopt;
+  if (known.size() == 1) {
+    return std::chrono::abs(known[0] - *own) < kClocksAgree ? std::optional(known[0])
+                                                            : std::nullopt;
+  }
+  known.insert(std::ranges::upper_bound(known, *own), *own);
   return known[known.size() / 2];
 }
 
@@ -64,12 +72,16 @@ void AgreedClock::keep_asking(const std::stop_token& stop, const StoreConfig& co
       } catch (const std::exception& error) {
         spdlog::debug("store: member {} does not tell the date: {}", member, error.what());
       }
-      const ClockOffset own = std::chrono::system_clock::now().time_since_epoch() - steady_now();
+      // This machine may be a member's, so its clock counts only once every member has been asked.
+      std::optional<ClockOffset> own;
+      if (member + 1 == members.size()) {
+        own = std::chrono::system_clock::now().time_since_epoch() - steady_now();
+      }
       if (const auto latest = agree_on_offset(members, own)) agreed = latest;
       const std::scoped_lock lock(mutex_);
       offset_ = agreed;
     }
-  } while (rest(stop, agreed ? kAskDateEvery : kAskDateAgain));
+  } while (rest(stop, agreed && is_a_majority(members) ? kAskDateEvery : kAskDateAgain));
 }
 
 std::optional<Date> ask_date(const StoreConfig& config, Duration patience) {

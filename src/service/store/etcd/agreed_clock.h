@@ -15,8 +15,9 @@ using ClockOffset = Duration;
 
 // The middle one of the members' clocks. This machine's own stands in for one that is unknown, and
 // a single member is believed only if the two agree. So no one wrong clock decides the date.
+// Without `own`, it takes all the members, or several that agree.
 std::optional<ClockOffset> agree_on_offset(std::span<const std::optional<ClockOffset>> members,
-                                           ClockOffset own);
+                                           std::optional<ClockOffset> own);
 
 // The date by the members' clocks, which it asks from a thread of its own. While they are out of
 // reach it runs on by the steady clock.

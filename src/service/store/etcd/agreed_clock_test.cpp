@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-std::optional<ClockOffset> agree(std::vector<std::optional<ClockOffset>> members, ClockOffset own) {
+std::optional<ClockOffset> agree(std::vector<std::optional<ClockOffset>> members,
+                                 std::optional<ClockOffset> own) {
   return agree_on_offset(members, own);
 }
 
@@ -19,6 +20,13 @@ TEST(AgreedClock, NoOneWrongClockDecides) {
   EXPECT_EQ(agree({1000h, std::nullopt, std::nullopt}, 0ms), std::nullopt);
   EXPECT_EQ(agree({std::nullopt, 2ms, std::nullopt}, 0ms), 2ms);
   EXPECT_EQ(agree({1000h}, 0ms), 1000h);
+}
+
+TEST(AgreedClock, WhileMembersAreYetToBeAskedOnlyTwoThatAgreeDecide) {
+  EXPECT_EQ(agree({1000h, std::nullopt, std::nullopt}, std::nullopt), std::nullopt);
+  EXPECT_EQ(agree({1000h, 2ms, std::nullopt}, std::nullopt), std::nullopt);
+  EXPECT_EQ(agree({1ms, 2ms, std::nullopt}, std::nullopt), 2ms);
+  EXPECT_EQ(agree({1000h, 2ms, 3ms}, 1000h), 3ms);
 }
 
 }  // namespace
