@@ -345,6 +345,24 @@ def test_a_master_of_another_length_moves_places_only_as_it_is_told(cluster, tmp
     assert place() == before
 
 
+def test_a_rollback_to_another_length_that_nobody_was_asked_about_moves_no_place(cluster, tmp_path):
+    again = "ingest", make_small_film(tmp_path / "uncut.mp4", 32), "--id", "cut", "--name", "cut"
+    cluster.kvod(*again)
+    [first] = editions(cluster, "cut")
+    cluster.kvod("ingest", make_small_film(tmp_path / "cut.mp4", 20), *again[2:], "--replace")
+    viewer = Watcher(cluster, 2, tmp_path / "seen.ts", "--start", 100, title="cut")
+    viewer.await_notice("saved")
+    viewer.quit()
+    assert "--places keep" in cluster.kvod(*again, "--replace", expect=1).stderr
+    cluster.kvod("titles", "retire", "cut")
+    assert "--places" in cluster.kvod("titles", "unretire", first["id"], expect=1).stderr
+    cluster.kvod("titles", "unretire", "cut")
+    [before] = cluster.json("subscriber", "show", 2)["positions"]
+    cluster.kvod(*again, "--replace", "--places", "shift:12")
+    [after] = cluster.json("subscriber", "show", 2)["positions"]
+    assert after["frame"] == before["frame"] + 300
+
+
 def test_the_first_ingests_zone_holds_on_every_machine_and_after_a_restore(tmp_path):
     def closing(cluster, name, zone):
         cluster.environment["TZ"] = zone

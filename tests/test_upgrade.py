@@ -238,11 +238,23 @@ def test_a_sidecar_that_is_delivered_after_the_upgrade_is_applied(tmp_path, posi
         if positions_from == "backup":
             cluster.kvod("restore", tmp_path / "backup")
         cluster.wait_until_healthy()
+        cluster.kvod("ingest", sidecar.with_suffix(".mp4"))  # so that its own sidecar is known
         sidecar.write_text(sidecar.read_text().replace("basic", "kids"))
         os.utime(sidecar, (time.time(), time.time()))  # the kernel's own date for it is coarse
         cluster.kvod("ingest", sidecar.with_suffix(".mp4"))
-        # That release did not note whether the operator or a sidecar had set "basic".
-        assert on_view(cluster)["Night Train"]["labels"] == ["basic", "kids"]
+        assert on_view(cluster)["Night Train"]["labels"] == ["kids"]
+
+
+def test_a_copy_of_the_library_brings_back_no_label_that_was_removed_before_the_upgrade(tmp_path):
+    unpack(SECOND_SAMPLE, tmp_path)
+    sidecar = tmp_path / "library" / "reel7.toml"
+    with Cluster(tmp_path) as cluster:
+        cluster.wait_until_healthy()
+        cluster.kvod("titles", "copies", "match", 3)  # the first change upgrades the catalog
+        sidecar.write_text(sidecar.read_text().replace('"basic"', '"basic", "kids"'))
+        os.utime(sidecar, (time.time(), time.time()))
+        assert "it keeps its labels" in cluster.kvod("ingest", sidecar.with_suffix(".mp4")).stdout
+        assert on_view(cluster)["Night Train"]["labels"] == ["basic"]
 
 
 def test_a_master_that_an_earlier_release_had_under_another_name_is_no_second_title(tmp_path):

@@ -119,7 +119,7 @@ TEST_F(CatalogTest, AMergeLeavesAnEditionThatWasPutBackOnViewAsItIs) {
   replace(make_title(1, "Heat"), make_title(2, "Heat"));
   catalog_.amend("Heat", [](Film& film) { film.own_labels.set({"a"}); });
   catalog_.retire("Heat");
-  const Title back = catalog_.unretire(make_title(1, "Heat"));
+  const Title back = catalog_.unretire(make_title(1, "Heat"), [](FilmKey) { return true; });
   restore_from_nodes(store_.config(), {});
   EXPECT_EQ(catalog_.find("Heat"), back);
 }
@@ -137,7 +137,7 @@ TEST_F(CatalogTest, AnEditionThatIsPutBackOnViewUndoesNoChange) {
   const Title changed = catalog_.amend("Heat", change, "jpeg").title();
   catalog_.rename("Heat", "Cold");
   catalog_.retire("Cold");
-  catalog_.unretire(make_title(1, "Heat"));
+  catalog_.unretire(make_title(1, "Heat"), [](FilmKey) { return true; });
   const Title back = catalog_.find("Cold").value();
   EXPECT_EQ(back.id, TitleId{1});
   EXPECT_EQ(back.labels, changed.labels);

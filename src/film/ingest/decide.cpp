@@ -238,6 +238,21 @@ void take_over(const Submission& submission, std::span<const Film> films, Film& 
   if (identity != film.identity.value) film.identity.set(identity);
 }
 
+// The sidecar that took the film over may have come ahead of its own movie, which would then get
+// the name or labels that the operator gave to another.
+bool may_have_come_early(const Film& film, const Submission& submission) {
+  const auto is_called_so = [&](const std::string& name) {
+    return std::ranges::count(submission.names, canonical(name)) > 0;
+  };
+  const std::vector<std::string>& old_ids = film.identity.value.aliases;
+  // The upgrade gave an old title its name as an id, whatever sidecar its master had come with.
+  const bool was_taken_for_another = film.delivered.value.recorded_since == 0 && !old_ids.empty() &&
+                                     std::ranges::none_of(old_ids, is_called_so) &&
+                                     film.identity.version > film.current.version;
+  return was_taken_for_another && submission.guide.is_sidecar_seen_by(film) &&
+         (!is_called_so(film.name.value) || !film.own_labels.value.empty());
+}
+
 Action judge_master(const Submission& submission, const Film& film) {
   const auto ignore = [&](std::string why) {
     return Action{Action::Kind::kIgnore, film, {std::move(why)}};
@@ -251,10 +266,10 @@ Action judge_master(const Submission& submission, const Film& film) {
     return {Action::Kind::kIgnore, film};
   }
   if (!is_known && submission.named_by != NamedBy::kIdOption &&
-      submission.guide.is_package_seen_by(film)) {
+      (submission.guide.is_package_seen_by(film) || may_have_come_early(film, submission))) {
     throw Error(
-        R"(its package has not changed since it came with another movie, for "{}": wait for the new )"
-        R"(package or, if this is a correction, give --id "{}" --replace)",
+        R"(its sidecar has not changed since it came with another movie, for "{}": wait for a new )"
+        R"(one, give a new --id or, if this is a correction, give --id "{}" --replace)",
         film.name.value, film.identity.value.id);
   }
   if (!is_known && !submission.replace) {

@@ -64,6 +64,18 @@ TEST_F(Decide, NoKindOfSidecarThatComesEarlyDescribesTheLastFilm) {
   }
 }
 
+TEST_F(Decide, AnEarlyFirstSidecarGivesItsMovieNothingThatWasSetByHandForAnother) {
+  const Metadata brazil{.id = "house/2", .name = "Brazil", .labels = {"adult"}};
+  for (const Options& by_hand : {Options{.name = "Bambi"}, Options{.labels = {"kids"}}}) {
+    state = {};
+    ingest({"movie", 1}, by_hand);
+    ingest({"movie", 1, brazil}, {.replace = true});
+    EXPECT_THAT(refusal({"movie", 2, brazil}, {.replace = true}), HasSubstr("has not changed"));
+    EXPECT_EQ(ingest({"movie", 2, brazil}, {.replace = true, .id = "house/2"}).kind, kReplace);
+    EXPECT_EQ(ingest({"movie", 3, brazil}, {.replace = true}).kind, kReplace);
+  }
+}
+
 TEST_F(Decide, ACorrectedTitleOrYearNeedsTheIdOnlyOnce) {
   const File first{"a", 1, Metadata{.name = "Dnue", .year = 1948}};
   const File corrected{"a", 1, closing_in(2020, {.name = "Dune", .year = 1984})};

@@ -226,7 +226,10 @@ void GuideEntry::apply_labels(store::Film& film) const {
   if (hides_what_was_delivered(film.window, last)) return;  // as `titles describe` sets labels too
   const Labels& ours = sidecar_->labels;
   const Labels& lapsed = film.lapsed_labels.value;
-  const bool is_in_doubt = hides_what_was_delivered(film.own_labels, last);
+  // A label opens a film as a wider window does, and a sidecar that was never noted may be a copy.
+  const bool may_be_a_copy = last.record == Record::kIncomplete &&
+                             (film.about.value != About{} || film.window.value != LicenceWindow{});
+  const bool is_in_doubt = may_be_a_copy || hides_what_was_delivered(film.own_labels, last);
   const Labels taken_away =
       without(without(is_in_doubt ? ours : last.labels, film.labels()), lapsed);
   const bool clears = sidecar_->clears_labels && !last.clears_labels && !is_in_doubt;

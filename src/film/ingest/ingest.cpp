@@ -166,25 +166,30 @@ class Job {
     return {film.title(), Work::kAlreadyThere, std::move(notes)};
   }
 
-  // Throws Error if a master of this length needs the operator's word, and has none.
-  FrameIndex place_shift(const store::Film& film, Seconds length, Seconds tolerance) const {
+  // The new edition's shift and basis of places. Throws Error if a master of this length needs the
+  // operator's word, and has none.
+  std::pair<FrameIndex, TitleId> relate_places(const store::Film& film, Seconds length,
+                                               Seconds tolerance) const {
     const store::Edition& old = film.latest();
-    if (old.is_from(submission_.master)) return old.place_shift;
+    if (old.is_from(submission_.master)) return {old.place_shift, old.place_basis};
     if (const std::optional<Seconds> shift = request_.shift_places) {
-      return old.place_shift + std::llround(*shift / old.timeline.time_of(1));
+      return {old.place_shift + std::llround(*shift / old.timeline.time_of(1)), old.place_basis};
     }
     for (const auto& [id, edition] : film.editions) {
-      if (edition.is_from(submission_.master)) return edition.place_shift;
+      if (edition.is_from(submission_.master) && edition.place_basis == old.place_basis) {
+        return {edition.place_shift, old.place_basis};
+      }
     }
-    if (std::abs(length - old.timeline.length()) > tolerance &&
-        store::Subscribers(cluster_.store).anybody_has_place(film.key)) {
+    if (std::abs(length - old.timeline.length()) <= tolerance) {
+      return {old.place_shift, old.place_basis};
+    }
+    if (store::Subscribers(cluster_.store).anybody_has_place(film.key)) {
       throw Error(
-          "it lasts {:.1f} s and \"{}\" {:.1f} s, in which viewers have places: give --places "
-          "keep, "
+          R"(it lasts {:.1f} s and "{}" {:.1f} s, in which viewers have places: give --places keep, )"
           "or --places shift:SECONDS if its scenes come that much later",
           length, film.name.value, old.timeline.length());
     }
-    return old.place_shift;
+    return {old.place_shift, submission_.asset};
   }
 
   Outcome add_edition(const Action& action, const std::function<void(double)>& progress) {
@@ -194,7 +199,7 @@ class Job {
     if (old) limits.forerunner = {old->timeline.cadence(), action.kind == Action::Kind::kKeep};
     // So that a refusal does not take the hours of an encoding.
     if (old && source_.declared_length) {
-      place_shift(action.film, *source_.declared_length, kHeadersError);
+      relate_places(action.film, *source_.declared_length, kHeadersError);
     }
 
     const ScratchFile asset;
@@ -204,7 +209,10 @@ class Job {
     }
     store::Edition edition = store::Edition::of(made.title, submission_.master);
     edition.ingest_revision = kIngestRevision;
-    if (old) edition.place_shift = place_shift(action.film, edition.timeline.length(), kSameLength);
+    if (old) {
+      std::tie(edition.place_shift, edition.place_basis) =
+          relate_places(action.film, edition.timeline.length(), kSameLength);
+    }
 
     std::vector<std::string> notes;
     const auto deliver = [&](store::Film& film) {

@@ -15,6 +15,7 @@
 #include "operate/commands/print_json.h"
 #include "operate/upkeep/purge.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/subscribers/subscribers.h"
 
 namespace kvod::commands {
 namespace {
@@ -193,11 +194,14 @@ Directory directory_of(const std::vector<Title>& titles, store::Catalog& catalog
 }
 
 // A name stands for its film's last edition. If several films have the name, it takes an id.
-Title unretire(store::Catalog& catalog, const std::string& name_or_id) {
+Title unretire(const cluster::Cluster& cluster, store::Catalog& catalog,
+               const std::string& name_or_id) {
   const Directory directory = catalog.read();
   const std::vector<const Title*> titles = upkeep::find_retired_by(directory, name_or_id);
   if (titles.empty()) throw Error("no retired title is named '{}'", name_or_id);
-  Title title = catalog.unretire(*titles.front());
+  Title title = catalog.unretire(*titles.front(), [&](FilmKey film) {
+    return store::Subscribers(cluster::store_config(cluster)).anybody_has_place(film);
+  });
   if (title.window == store::Film::kClosedUntilDescribed) {
     fmt::print(
         stderr,
@@ -251,7 +255,7 @@ void add_titles(CLI::App& app) {
     if (*retire) {
       changed = {catalog.retire(name->as<std::string>())};
     } else if (*back) {
-      changed = {unretire(catalog, retired->as<std::string>())};
+      changed = {unretire(cluster, catalog, retired->as<std::string>())};
     } else if (*rename) {
       changed = {catalog.rename(old_name->as<std::string>(), new_name->as<std::string>())};
     } else if (*label) {

@@ -57,6 +57,9 @@ struct Edition {
   std::vector<SubtitleTrack> subtitles;
   CaptionServices captions;
   FrameIndex place_shift = 0;
+  // Editions with the same basis are known to have the same scene at a place. An edition of another
+  // length that nobody was asked about has its own id as its basis.
+  TitleId place_basis{};
   MasterHash master = 0;
   std::uint32_t ingest_revision = 0;  // 0 up to 2.0.0
   Version replaced_at = 0;            // when another edition last took its place

@@ -370,8 +370,17 @@ Title Catalog::rename(std::string_view name, const std::string& new_name) {
   return amend(name, [&](Film& film) { film.name.set(canonical(new_name)); }).title();
 }
 
-Title Catalog::unretire(const Title& edition) {
-  return amend(edition.film_key(), [&](Film& film) { film.unretire(edition.id); }).title();
+Title Catalog::unretire(const Title& edition, const std::function<bool(FilmKey)>& has_places) {
+  const auto bring_back = [&](Film& film) {
+    const TitleId basis = film.latest().place_basis;
+    film.unretire(edition.id);
+    if (film.latest().place_basis == basis || !has_places(film.key)) return;
+    throw Error(
+        "viewers have places in an edition of another length: unretire that, and ingest this one's "
+        R"(master with --id "{}" --replace and --places)",
+        film.identity.value.id);
+  };
+  return amend(edition.film_key(), bring_back).title();
 }
 
 void Catalog::purge(const Title& edition) {

@@ -91,7 +91,8 @@ class Catalog {
   // Takes no new sessions from now on, and frees the name.
   Title retire(std::string_view name);
   // Puts an edition back on view. Throws Error if another is on view in its place.
-  Title unretire(const Title& edition);
+  // `has_places` is asked only if places in the film would lose their scenes.
+  Title unretire(const Title& edition, const std::function<bool(FilmKey)>& has_places);
   // Erases an edition that is retired, and has the servers delete it. A film goes with its last.
   void purge(const Title& edition);
 

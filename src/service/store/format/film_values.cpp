@@ -29,6 +29,7 @@ void write_edition(const Edition& edition, stored::Edition& out) {
   out.set_cea608(edition.captions.cea608);
   out.set_cea708(edition.captions.cea708);
   out.set_place_shift(edition.place_shift);
+  out.set_place_basis(raw(edition.place_basis));
   out.set_master(edition.master);
   out.set_ingest_revision(edition.ingest_revision);
   out.set_replaced_at(edition.replaced_at);
@@ -87,6 +88,7 @@ Edition read_edition(const stored::Edition& in) {
       .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
       .captions = {in.cea608(), in.cea708()},
       .place_shift = in.place_shift(),
+      .place_basis = TitleId{in.place_basis()},
       .master = in.master(),
       .ingest_revision = in.ingest_revision(),
       .replaced_at = in.replaced_at(),
