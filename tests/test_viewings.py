@@ -441,3 +441,37 @@ def test_an_hls_player_behind_a_proxy_that_keeps_no_connection_finishes_its_film
         player.connection.close()
     assert wait_until(lambda: records_of(cluster, 76))[0]["reason"] == "end"
     assert unfinished(cluster, token(cluster, 76)) == []
+
+
+def test_an_rtsp_viewer_finishes_an_ended_film_at_a_gateway_that_has_no_pass(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "ending.mp4", 60))
+    url, newcomer = (rtsp_url(cluster, subscriber, title="ending") for subscriber in (176, 177))
+    wait_until(lambda: CableBox(url).ask("DESCRIBE") == 200)
+    (tmp_path / "ended.toml").write_text("licence_closes = 2020-01-01T00:00:00Z")
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=1-") == 200
+        box.watch(1)
+        wait_until(lambda: cluster.json("subscriber", "show", 176)["positions"])
+        cluster.kvod("titles", "describe", "ending", tmp_path / "ended.toml")
+        restart_gateway(cluster)
+    # The gateway keeps a pass under its token, so to a new token it is as another gateway.
+    again = f"{url.split('?')[0]}?token={token(cluster, 176, '--hours', 2)}"
+    assert wait_until(lambda: {CableBox(again).ask("DESCRIBE")} - {503}) == {200}
+    for address, answer in (again, 200), (newcomer, 403):
+        with CableBox(address) as box:
+            assert box.ask("PLAY", Range="npt=5-") == answer
+
+
+def test_a_teardown_after_the_end_ends_the_viewing(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "brief.mp4", 3))
+    url = rtsp_url(cluster, 178, title="brief")
+    wait_until(lambda: CableBox(url).ask("DESCRIBE") == 200)
+    with CableBox(url) as box:
+        assert box.ask("PLAY") == 200
+        records = wait_until(lambda: records_of(cluster, 178))
+        assert box.ask("TEARDOWN") == 200
+    cluster.kvod("titles", "retire", "brief")
+    time.sleep(2)  # for the store and the nodes to hear of both
+    with CableBox(url) as again:
+        assert again.ask("PLAY") == 404
+    assert records_of(cluster, 178) == records

@@ -439,3 +439,46 @@ def test_the_plain_player_says_when_it_leaves_and_why_it_was_stopped(cluster, pa
         page.shoot("plain-blocked")
     finally:
         page.driver.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", script)
+
+
+def test_a_page_that_reconnects_by_itself_counts_only_for_its_own_screen(cluster, page):
+    page.open_film(token(cluster, 60, "--screens", 2, "--screen", 1), ".start")
+    page.driver.execute_script(KEEP_SOCKET)
+    wait_until(lambda: page.frame() > 2 * FPS)
+    page.driver.execute_script("socket.close()")
+    wait_until(lambda: len(page.all("#notices .admitted")) == 2)
+    reached = page.frame()
+
+    def own_place():
+        [position] = cluster.json("subscriber", "show", 60)["positions"]
+        return [place for place in position["screens"] if place["frame"] > reached + FPS]
+
+    assert wait_until(own_place)[0]["unattended"]
+
+
+def test_a_page_that_wakes_counts_only_for_its_own_screen(cluster, page):
+    page.open_film(token(cluster, 61), ".start")
+    wait_until(lambda: page.frame() > FPS)
+    with asleep(page.driver):
+        time.sleep(11)
+    reached = page.frame()
+
+    def own_place():
+        [position] = cluster.json("subscriber", "show", 61)["positions"]
+        return [place for place in position["screens"] if place["frame"] > reached + 4 * FPS]
+
+    assert wait_until(own_place)[0]["unattended"]
+
+
+def test_a_page_that_was_left_paused_follows_a_shift_of_places(cluster, page, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "cut.mp4", 20), "--name", "Another cut")
+    page.visit(f"/#token={token(cluster, 62, '--film', 'Another cut')}")
+    page.press("#films li:last-child .start", "playing")
+    page.press("#toggle", "paused")
+    page.one("#back").click()
+    cluster.kvod("ingest", make_small_film(tmp_path / "uncut.mp4", 60), "--name", "Another cut",
+                 "--replace", "--places", "shift:40")
+    time.sleep(1)  # for the nodes to hear of it
+    page.driver.forward()
+    page.press("#toggle", "playing")
+    wait_until(lambda: int(page.one("#picture").get_attribute("data-frame") or 0) >= 40 * FPS, 20)

@@ -348,6 +348,8 @@ bool Box::finished() const {
   return impl_->playback() ? impl_->playback()->finished() : !impl_->inquiring();
 }
 
+bool Box::keeps_grant() const { return impl_->playback() && impl_->playback()->keeps_grant(); }
+
 const Title* Box::title() const {
   return impl_->playback() ? &impl_->playback()->title() : nullptr;
 }

@@ -43,6 +43,8 @@ struct Options {
   bool owner_proves_play = false;
   // For a player that may be far behind: the box pauses at the last frame, and its owner closes it.
   bool waits_at_end = false;
+  // For an owner that is full: only a screen whose viewing is still open is admitted.
+  bool takes_no_newcomer = false;
   // All the time for which the owner's clock has stood still. Null if it never does.
   std::function<Duration()> time_asleep = time_suspended;
 };
@@ -151,6 +153,8 @@ class Box final : public wire::Endpoint {
   bool command_waits() const;
   // Idle, and its last saves have been acknowledged or given up: it may be destroyed.
   bool finished() const;
+  // The session is closed, and its viewing is not. Closing it again, with kQuit, ends that too.
+  bool keeps_grant() const;
   // After a refusal by a busy cluster: when to open the title again. Until then the box itself
   // repeats the refusal, and spares the cluster.
   Time retry_at() const;

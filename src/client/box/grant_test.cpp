@@ -115,6 +115,42 @@ TEST_F(Viewing, EndsAtACloseButNotWhenAPlayerReachesTheEnd) {
   EXPECT_TRUE(plays(come_back(finished)));
 }
 
+TEST_F(Viewing, EndsWhenItsViewerLeavesAfterTheEnd) {
+  for (const Duration later : {0s, 60s}) {
+    const std::string grant = play_and_close(CloseReason::kEnd);
+    Home& player = homes.back();
+    run(later);
+    player.box.close(now);
+    run(1s);
+    EXPECT_TRUE(player.box.finished());
+    EXPECT_EQ(come_back(grant).refusal, Refusal::kGrantEnded);
+  }
+}
+
+TEST_F(Viewing, ThatWasDisplacedStaysSoAfterAChangeOfTheClusterKey) {
+  const std::string grant = play_and_close(CloseReason::kSuspended);
+  change_cluster_key();
+  run(2s);
+  const Home& television = switch_on(1);
+  EXPECT_EQ(come_back(grant).refusal, Refusal::kDisplaced);
+  EXPECT_TRUE(plays(television));
+}
+
+TEST_F(Viewing, AloneLetsInABoxThatTakesNoNewcomer) {
+  Options its = for_a_player(1);
+  its.takes_no_newcomer = true;
+  Home& newcomer = homes.emplace_back(*this, its);
+  newcomer.box.open(now, "film", 0);
+  run(5s);
+  EXPECT_EQ(newcomer.refusal, Refusal::kNoRoom);
+  play_and_close(CloseReason::kSuspended);
+  ++its.seed;
+  Home& returning = homes.emplace_back(*this, its);
+  returning.box.open(now, "film", 0);
+  run(5s);
+  EXPECT_TRUE(plays(returning));
+}
+
 TEST_F(Viewing, EndsAtACloseThatAServerMissed) {
   Home& home = switch_on(0);
   servers[1].stopped = true;

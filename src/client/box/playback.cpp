@@ -455,7 +455,7 @@ wire::Want Playback::make_want() const {
     want.set_player_silent_ms(std::min(silent, kLongAgo) / std::chrono::milliseconds(1));
   }
   *want.mutable_tally() = tally();
-  want.set_refused_elsewhere(refusal_.has_value());
+  want.set_refused_elsewhere(refusal_.has_value() || options_.takes_no_newcomer);
   *want.mutable_line() = line_;
   // Another box may be reading its groups for it, and it borrows only within its window.
   want.set_no_prefetch(options_.borrows);

@@ -71,6 +71,7 @@ class Playback {
   State state() const;
   bool command_waits() const { return !waiting_.empty(); }
   bool admitted() const { return stage_ == Stage::kAdmitted; }
+  bool keeps_grant() const { return saver_.keeps_grant(); }
   bool finished() const { return stage_ == Stage::kOver && saver_.idle(); }
   // The title went off view between its description and the admission. Nobody has been told.
   bool missed_title() const { return missed_title_; }

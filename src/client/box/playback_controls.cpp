@@ -117,6 +117,7 @@ void Playback::note_control(Time now) {
 }
 
 void Playback::close(Time now, CloseReason reason) {
+  if (reason == CloseReason::kQuit && keeps_grant()) saver_.give_up_grant(now);
   if (stage_ == Stage::kOver) return;
   if (admitted()) {
     const Place picture{.frame = position(now),

@@ -78,6 +78,12 @@ void Saver::close(Time now, std::optional<Reached> reached, wire::Ending ending)
   wind_up(now);
 }
 
+void Saver::give_up_grant(Time now) {
+  ending_.set_keeps_grant(false);
+  add(now, std::nullopt, SaveKind::kPosition);
+  give_up_at_ = now + kLinger;
+}
+
 void Saver::wind_up(Time now) {
   recalling_.reset();
   give_up_at_ = std::min(give_up_at_, now + kLinger);
@@ -224,7 +230,7 @@ void Saver::send(Time now, const Pending& save, Address node) {
   body.set_box_ms(box_ms(now));
   body.set_bookmark(save.kind != SaveKind::kPosition);
   body.set_removes(save.kind == SaveKind::kBookmarkRemoval);
-  body.set_closing(save.sequence == closing_sequence_);
+  body.set_closing(closing_sequence_ != 0 && save.sequence >= closing_sequence_);
   if (body.closing()) *body.mutable_ending() = ending_;
   uplink_.send(node, message);
 }

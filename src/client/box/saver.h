@@ -31,6 +31,9 @@ class Saver {
   }
   // The last save, which is given up in the end.
   void close(Time now, std::optional<Reached> reached, wire::Ending ending);
+  bool keeps_grant() const { return ending_.keeps_grant(); }
+  // After a close that kept the grant.
+  void give_up_grant(Time now);
   // Nothing more will be saved, and what waits is given up in the end.
   void wind_up(Time now);
 

@@ -12,6 +12,7 @@ constexpr Duration kLongestInquiry = std::chrono::seconds(5);  // every node has
 // Pressure takes a second to show a newcomer's cost. A crowd is let in at such a pace that those
 // who come in that second fit in what is kept spare.
 constexpr std::size_t kNewcomersASweep = 15;
+constexpr const char* kFull = "the gateway is full";
 
 template <typename Call>
 void forward(const Slot& slot, Call call) {
@@ -48,6 +49,10 @@ void Slot::tell(const settop::Notice& notice) {
   if (replaced && told.close_reason == box::CloseReason::kDisplaced) {
     told.text = "Stopped: displaced by a newer player with the same token";
   }
+  if (options.takes_no_newcomer && told.refusal == box::Refusal::kNoRoom) {
+    bay.count(Incident::kRefused);
+    told.text = kFull;
+  }
   forward(*this, [told](Screen& to) { to.tell(told); });
 }
 void Slot::list(const std::optional<std::vector<box::Unfinished>>& films) {
@@ -70,6 +75,8 @@ Bay::~Bay() {
   for (const auto& [subscriber, slot] : slots_) slot->set_top.reset();
 }
 
+void Bay::count(Incident incident) { rack_.incidents_.count(incident); }
+
 void Bay::begin_shutdown() {
   post([this](Time now) {
     shutting_down_ = true;
@@ -84,10 +91,11 @@ void Bay::add(std::shared_ptr<Slot> slot) {
 
 bool Bay::provide_box(Slot& slot, bool is_newcomer) try {
   if (shutting_down_) throw Error("the gateway is stopping");
+  if (slot.spent) slot.set_top.reset();
   if (!slot.set_top) install_box(slot, is_newcomer);
   return true;
 } catch (const Error& error) {
-  rack_.incidents_.count(Incident::kRefused);
+  count(Incident::kRefused);
   slot.tell({.kind = settop::Notice::Kind::kRefused,
              .text = error.what(),
              .refusal = box::Refusal::kNoRoom});
@@ -96,7 +104,7 @@ bool Bay::provide_box(Slot& slot, bool is_newcomer) try {
 
 void Bay::open(Time now, std::shared_ptr<Slot> slot, Deck::Tuning tuning) {
   Opening opening{std::move(slot), std::move(tuning)};
-  if (opening.slot->set_top) return start(now, opening);
+  if (opening.slot->set_top && !opening.slot->spent) return start(now, opening);
   newcomers_.push_back(std::move(opening));
   take_newcomers(now);
 }
@@ -168,9 +176,10 @@ void Bay::install_box(Slot& slot, bool is_newcomer) {
     throw Error("you have too many players open");
   }
   const Rack::Load load = rack_.load();
-  if (is_newcomer && !(slot.keeps_film() ? load.has_private_room() : load.has_room())) {
-    throw Error("the gateway is full");
-  }
+  const bool lacks_room =
+      is_newcomer && !(slot.keeps_film() ? load.has_private_room() : load.has_room());
+  if (lacks_room && !slot.options.brings_no_grant) throw Error(kFull);
+  slot.options.takes_no_newcomer = lacks_room;
   slot.options.access_nodes = rack_.access_nodes();
   slot.options.hub = rack_.hub_;
   slot.options.owner_proves_play = true;
@@ -196,8 +205,9 @@ void Bay::sweep(Time now) {
   for (const auto& [subscriber, slot] : slots_) {
     if (slot->is_unanswered(now)) rack_.unanswered_at_ = now;
     if (!slot->set_top || slot->listing || !slot->set_top->box().finished()) continue;
-    slot->set_top.reset();
-    slot->spent = true;
+    // A player may yet say that its viewer has left.
+    if (slot->abandoned || !slot->set_top->box().keeps_grant()) slot->set_top.reset();
+    if (std::exchange(slot->spent, true)) continue;
     if (slot->keeps_film()) --rack_.private_boxes_;
     --rack_.boxes_;
   }

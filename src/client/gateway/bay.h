@@ -44,7 +44,7 @@ struct Slot final : settop::Screen {
   Time opened_at;
   bool listing = false;   // its box has been asked for the list, and so is not idle
   bool replaced = false;  // by a newer player on its screen, since it last opened a film
-  bool spent = false;     // its film has stopped, and its box is gone
+  bool spent = false;     // its film has stopped, and its box is gone or only keeps the grant
   bool abandoned = false;
 };
 
@@ -56,6 +56,7 @@ class Bay {
 
   // From any thread.
   void post(io::Task task) { loop_.post(std::move(task)); }
+  void count(Incident incident);
   void begin_shutdown();
   void join() { thread_.join(); }
 

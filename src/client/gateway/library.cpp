@@ -85,10 +85,10 @@ bool Library::blocks(SubscriberId subscriber) const {
 }
 
 std::optional<std::string> Library::why_not(const auth::Claim& claim, const Title& title,
-                                            auth::WallTime now) const {
+                                            std::optional<auth::WallTime> now) const {
   if (!is_current_) return std::nullopt;
   auto refusal = access::check_rights(claim, title, blocks(claim.subscriber));
-  if (!refusal) refusal = access::check_window(title, now);
+  if (!refusal && now) refusal = access::check_window(title, *now);
   return refusal ? std::optional(refusal->text) : std::nullopt;
 }
 

@@ -27,9 +27,10 @@ class Library {
   void replace(const store::StopList& stop_list);
   bool blocks(SubscriberId subscriber) const;
   // Why an access node would refuse a newcomer that title, if the gateway is in touch with the
-  // store. An old copy must not refuse one whom a node would admit.
+  // store. An old copy must not refuse one whom a node would admit. With no date, the licence
+  // window is left out.
   std::optional<std::string> why_not(const auth::Claim& claim, const Title& title,
-                                     auth::WallTime now) const;
+                                     std::optional<auth::WallTime> now) const;
 
   bool is_loaded() const { return snapshot() != nullptr; }
   std::optional<Title> find(std::string_view name) const;

@@ -41,7 +41,8 @@ void PlayerSession::tune_in() {
 
 void PlayerSession::quit() {
   viewer_leaves();
-  deck_.call(sitting_.saw_the_end ? box::CloseReason::kEnd : box::CloseReason::kQuit);
+  if (sitting_.saw_the_end) deck_.call(box::CloseReason::kEnd);  // which keeps the grant
+  deck_.call(box::CloseReason::kQuit);
 }
 
 void PlayerSession::suspend() {
@@ -144,6 +145,10 @@ void PlayerSession::takes_film() {
 
 void PlayerSession::went_without_film(Duration length) {
   if (length >= kLongOutage) deck_.call(Signal::kLeftAlone);
+}
+
+void PlayerSession::spoke(Time now) {
+  went_without_film(now - std::exchange(sitting_.spoke_at, now).value_or(now));
 }
 
 void PlayerSession::recall(const box::Recalled& recalled) {

@@ -57,6 +57,8 @@ class PlayerSession final : public settop::Screen {
   void plays();
   void takes_film();  // which a player that has come back by itself may do in a pause
   void went_without_film(Duration length);
+  // For a player that speaks every second while it is awake. Call it before heeding what it said.
+  void spoke(Time now);
 
   // From the box.
   void grant(const std::string& grant) override { order_.grant = grant; }
@@ -88,6 +90,7 @@ class PlayerSession final : public settop::Screen {
     std::optional<Seconds> reported;  // since the last seek
     Time reached_at;                  // at the earliest
     std::array<Time, 2> heard_at;     // the last two reports, the earlier first
+    std::optional<Time> spoke_at;
     Lull lull = Lull::kNone;
     Seconds watched = 0;
     std::uint32_t stalls = 0;

@@ -25,7 +25,8 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .decoder = options.decoder,
           .owner_names_place = options.owner_names_place,
           .owner_proves_play = options.owner_proves_play,
-          .waits_at_end = options.waits_at_end};
+          .waits_at_end = options.waits_at_end,
+          .takes_no_newcomer = options.takes_no_newcomer};
 }
 
 std::unique_ptr<wire::Network> emulate(const std::optional<line::Impairment>& impairment,

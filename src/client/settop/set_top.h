@@ -22,6 +22,8 @@ class SetTop {
     bool owner_names_place = false;
     bool owner_proves_play = false;
     bool waits_at_end = false;
+    bool takes_no_newcomer = false;
+    bool brings_no_grant = false;  // its player cannot show one, so only the cluster knows of it
     // If there are any, these are the access nodes, and not those of the cluster file.
     std::vector<cluster::Node> access_nodes;
     std::string hub;  // if it is named, the box asks no access node of another

@@ -39,7 +39,8 @@ GrantFinding weigh(const wire::Want& want, const GrantEvidence& evidence) {
     const store::Date ends = verified ? std::max(stored->ends, verified->ends) : stored->ends;
     return auth::Grant{title, stored->viewing, stored->opened, ends};
   }
-  if (verified && want.reconnects()) return displaced();
+  // A grant needs no signature to count against the box that shows it.
+  if (!want.ticket().empty() && want.reconnects()) return displaced();
   // A box that has rebooted holds nothing, and gets what is left of its screen's grant.
   if (!stored->is_open() || !token_admits) return NoGrant{};
   return auth::Grant{title, want.session(), stored->opened, stored->ends};

@@ -103,7 +103,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   }
   // A box that comes back has no seat that the store could have taken from it.
   const Session* live = find(screen);
-  if (shown && gives_way(want, claimed, live)) {
+  if (!want.ticket().empty() && gives_way(want, claimed, live)) {
     return turn_away(caller, want.session(), displaced());
   }
   const AdmissionControl::Decision decision =

@@ -166,7 +166,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void obey(Showing /*showing*/) {}
   void obey(Delivered delivered) { watched = delivered.frames; }
   void obey(PlayerReported totals) { figures = totals; }
-  void obey(box::CloseReason reason) { closed = reason; }
+  void obey(box::CloseReason reason) { closed = closed.value_or(reason); }  // as in the record
 
   std::optional<FrameIndex> seek_cut_short_;  // by a pause, so it takes effect with no film
 };

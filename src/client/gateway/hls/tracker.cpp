@@ -89,6 +89,7 @@ void Tracker::given(Time now, const Request& request, std::size_t bytes) {
 }
 
 void Tracker::hear(Time now, const PageReport& report) {
+  session_.spoke(now);
   if (report.key == PageReport::Key::kSeek) session_.sought(now);
   if (report.key == PageReport::Key::kOther) session_.key_pressed();
   if (!report.place) return;

@@ -178,9 +178,8 @@ class Connection final : public Outbox, public Session::Player {
   void describe(const Request& request) {
     const auto order = take_order(request);
     if (!order) return;
-    const auto why = services_.library.why_not(order->token.claim, order->title, services_.date());
-    if (why &&
-        (order->film.grant.empty() || services_.library.blocks(order->token.claim.subscriber))) {
+    // Only a node knows whether the viewer began within the licence, perhaps at another gateway.
+    if (const auto why = services_.library.why_not(order->token.claim, order->title, {})) {
       return answer(Response::refusal(kForbidden, *why));
     }
     // The control URL is absolute, since players append a relative one after the query.

@@ -50,7 +50,10 @@ Session::Session(Order order, Carrier carrier, Player& player, const Services& s
       rtp_(std::random_device()()) {}
 
 void Session::attach() {
-  tuner_.plug({.token = order_.token, .owner_names_place = true, .waits_at_end = true},
+  tuner_.plug({.token = order_.token,
+               .owner_names_place = true,
+               .waits_at_end = true,
+               .brings_no_grant = true},
               std::shared_ptr<Screen>(shared_from_this(), &session_), next_check_.get_executor());
   keep_checking();
 }

@@ -26,8 +26,9 @@ export class Viewing {
   }
 
   // It resumes, which brings the bookmarks and the viewer's admission, and then goes to `frame`.
+  // A reconnection opens at its frame, since that jump would count as a key of the viewer's.
   // `next` is a line for the remote once the picture is there.
-  open(frame, next = null, resume = true) {
+  open(frame, next = null, resume = this.pressed || frame === null) {
     if (this.state !== 'opening') this.activeDate = Date.now();
     else if (frame !== this.target) this.dropBookmarks();
     this.hangUp();
@@ -251,7 +252,8 @@ export class Viewing {
     // A viewing that is over has no pass, so a reload cannot begin a retired film again.
     if (pass || event === 'closed') remember({ pass });
     if (event === 'admitted' && notice.title && notice.title.id !== this.title.id) {
-      this.view.showNewMaster(notice.title, this.target);
+      const later = notice.title.place_shift - (this.title.place_shift ?? 0);
+      this.view.showNewMaster(notice.title, this.target === null ? null : Math.max(0, this.target + later));
     } else if (event === 'admitted') {
       this.view.showStoredBookmarks(this.resuming ? notice.bookmarks : null);
       this.household.screens = notice.screens;

@@ -73,6 +73,7 @@ nlohmann::json describe(const Title& title) {
           {"id", fmt::format("{:016x}", raw(title.id))},
           {"film", fmt::format("{:016x}", raw(title.viewings_id()))},
           {"frames", title.timeline.extent.end},
+          {"place_shift", title.place_shift},
           {"length_s", title.timeline.length()},
           {"audio_tracks", title.audio_tracks},
           {"audio_described", described},

@@ -191,6 +191,7 @@ class Player final : public Outbox, public settop::Screen {
       return true;
     }
     const auto press = line.empty() ? std::nullopt : std::optional(settop::Press::parse(line));
+    session_->spoke(io::Loop::now());
     if (frame >= 0) session_->shows(frame);
     if (press) tuner_.press(*press);
     return true;
