@@ -171,6 +171,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A sixth audit, and the leads](audit-sixth-round.md)
 - [A seventh audit, and the last runs](audit-seventh-round.md)
 - [An eighth audit, of the ten rules](audit-eighth-round.md)
+- [A ninth audit, of the cures for the ten rules](audit-ninth-round.md)
 - [Eased tests, looked at again](audit-eased-tests.md)
 - [Leads on the store, the catalog and films](leads-of-the-store-and-films.md)
 - [Leads of the gateway](leads-of-the-gateway.md)
