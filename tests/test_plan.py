@@ -56,6 +56,19 @@ def test_a_crowds_film_is_taken_in_without_overfilling_the_buffer(tmp_path):
     assert planned["synch_buffer_peak_s"] > 3800, "it must be full for the test to mean anything"
 
 
+def test_rewinds_that_the_buffer_answers_are_not_charged_a_servers_queue(tmp_path):
+    crowd = ('{name="match", viewers=3000, arrive_s=[0, 20], start="together",'
+             ' titles={ranks=[1, 1]}}')
+    storm = ('{at_s=60, over_s=3, audience="match", viewers=3000,'
+             ' control={kind="skip", by_s=[-50, -10]}}')
+    planned = report_of("plan", FRIDAY_SMALL, tmp_path, "duration_s=70", "measure_from_s=55",
+                        f"audience=[{crowd}]", f"event=[{storm}]", "fault=[]",
+                        "catalog.length_s=900", "cluster.access_streams=8000",
+                        "cluster.synch_buffer_s=9000", flags=["--no-baselines"])
+    assert planned["control_ms"]["count"] == 3000
+    assert planned["control_ms"]["p99"] < 250
+
+
 def test_a_buffer_with_room_for_the_catalog_does_not_stand_empty(tmp_path):
     planned = report_of("plan", FRIDAY_SMALL, tmp_path, "catalog.titles=10",
                         "audience.0.titles.ranks=[1, 10]", "audience.0.viewers=400",

@@ -126,7 +126,9 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
   }
   if (viewer.in_hand > 0) return greeting + round_trip();
 
-  const bool asked_a_server = now > viewer.asked_at;
+  // A node counts time in nanoseconds, so even an answer at once may bear a later time.
+  constexpr Seconds kRounding = 1e-6;
+  const bool asked_a_server = now > viewer.asked_at + kRounding;
   Seconds queued = nodes.queue_burst({Role::kAccess, viewer.node}, sharing::kLead, now);
   if (const auto feed = nodes.access(viewer.node).feed_of(id_of(viewer));
       asked_a_server && feed.server) {
