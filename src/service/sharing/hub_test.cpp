@@ -219,6 +219,46 @@ TEST(StreamLease, CountsForOneStreamHoweverFarAheadItsPiecesAre) {
   EXPECT_EQ(budget.reserved(), kOneStream);
 }
 
+// A whole neighborhood lands in one instant, a second of film apart.
+class Rush : public testing::Test {
+ protected:
+  static constexpr int kGuests = 800;
+
+  Rush() {
+    for (int guest = 1; guest <= kGuests; ++guest) {
+      const Timeline& timeline = kFilm.timeline;
+      const BlockIndex block = timeline.block_from(guest);
+      Command& command = node.watchers[ViewerId(guest)].wanted;
+      command = {1, Mode::kPlay, timeline.first_frame(block),
+                 BlockRange{block, block + (is_nearly_dry(guest) ? 1 : 3)}};
+      node.policy.open(region.now, ViewerId(guest), kFilm, Standing::kAdmitted,
+                       {.buffer = from_stream_seconds(8), .repair_share = 0}, command);
+    }
+  }
+
+  static bool is_nearly_dry(int guest) { return guest % 20 == 0; }
+  bool is_fed(int guest) const { return node.watchers.at(ViewerId(guest)).picture.has_value(); }
+
+  Region region{4000, {.streams = from_streams(4000), .synch_buffer = from_stream_seconds(9000)}};
+  Region::Node& node = region.nodes[0];
+};
+
+TEST_F(Rush, GuestsWhoseFilmRunsOutFirstAreFedFirst) {
+  region.run(Region::kTick);
+  EXPECT_FALSE(is_fed(kGuests - 1));
+  for (int guest = 1; guest <= kGuests; ++guest) {
+    EXPECT_TRUE(is_fed(guest) || !is_nearly_dry(guest)) << guest;
+  }
+}
+
+TEST_F(Rush, GuestsAreRegroupedOnlyOnceAllHaveLanded) {
+  region.run(500ms);
+  for (int guest = 1; guest <= kGuests; ++guest) ASSERT_TRUE(is_fed(guest)) << guest;
+  EXPECT_EQ(node.policy.figures(region.now).buffered, ByteCount{}) << "a regrouping books that";
+  region.run(20s);
+  EXPECT_LT(region.core.sending(region.now), kGuests / 4);
+}
+
 TEST(Turns, ACrowdThatIsAnsweredAtOnceIsGrantedOverSeveral) {
   constexpr int kCrowd = 3000;
   Region region(100, {.streams = from_streams(20'000), .synch_buffer = from_stream_seconds(2000)});

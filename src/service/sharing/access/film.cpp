@@ -37,10 +37,13 @@ void Viewer::settle(Time now) {
   }
 }
 
-BlockSet Film::held(Time now) const {
+BlockSet Film::held(Time now, Band band) const {
   if (is_resident(Track::kPlay)) return all();
   BlockSet blocks;
-  for (const Hold& hold : holds) blocks.insert(hold.present(timeline, now));
+  for (const Hold& hold : holds) {
+    if (hold.arrives < band.least || hold.leaves > band.most) continue;
+    blocks.insert(hold.present(timeline, now));
+  }
   return blocks;
 }
 

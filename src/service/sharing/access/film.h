@@ -30,6 +30,15 @@ inline std::int64_t place_of(Seconds position) {
   return static_cast<std::int64_t>(std::floor(position / kSamePlace));
 }
 
+// The phases from `least` to `most`. By default there are none.
+struct Band {
+  Phase least = Phase::already();
+  Phase most = Phase::never();
+
+  static Band all() { return {Phase::never(), Phase::already()}; }
+  bool contains(Phase phase) const { return least <= phase && phase <= most; }
+};
+
 struct Film;
 
 // The blocks that one viewer takes from the virtual stream at this phase.
@@ -95,8 +104,6 @@ struct Viewer {
 
   BlockSet lacking;  // as of the last time that it was settled
   Route route;
-  // It began without a start, so its backlog is paid for only while it has its stream to itself.
-  bool catches_up = false;
   capacity::Lease asks;  // for repair, and for a scan's pictures
   capacity::Lease standby;
   Cost cost;  // may not change while it is counted as paused
@@ -198,6 +205,8 @@ struct Film {
   Rate rate;
   std::vector<Viewer*> viewers;
   std::vector<Viewer*> asking;                      // whose requests wait for a server's answer
+  // These began with no start, so each backlog is paid for only while it has its stream to itself.
+  std::vector<ViewerId> catching_up;
   absl::flat_hash_map<std::int64_t, int> clusters;  // playing viewers, by second of phase
   absl::flat_hash_map<std::int64_t, int> pauses;    // paused viewers, by `place_of` their position
   absl::flat_hash_map<std::pair<AccessId, std::int64_t>, int> clusters_by_home;
@@ -218,6 +227,7 @@ struct Film {
   std::vector<ServerId> informed;  // the holders that know where its viewers are; the planner first
   std::vector<std::pair<ServerId, Time>> shunned_until;
   Time regroup_at = kNever;
+  Time regroup_latest = kNever;  // in a rush
   Time rests_until{};  // from its last regrouping
   Time order_after{};  // a server has just said no
   Seconds most_useful_room = std::numeric_limits<Seconds>::infinity();
@@ -238,7 +248,8 @@ struct Film {
   }
   bool is_resident(Track track) const { return resident[raw(track)]; }
   // The play blocks that the node has now, or that are on their way from a server.
-  BlockSet held(Time now) const;
+  // Of those, it may leave out any that no phase in `band` is passing now.
+  BlockSet held(Time now, Band band = Band::all()) const;
   // They never came after all.
   void forget(const BlockSet& blocks);
   // The stream that this viewer would ride at that phase, or where it would stand in `streams`.

@@ -99,6 +99,25 @@ void Plant::book(Film& film, const Timetable& timetable, Time now) {
   while (stream != film.streams.end()) vacate();
 }
 
+void Plant::book(const Viewer& viewer, const Route& route, const Timetable& timetable, Time now) {
+  Film& film = *viewer.film;
+  for (const Ride& ride : route) {
+    const Slot* slot = timetable.find(viewer, ride.phase);
+    auto stream = film.streams.begin() + std::ptrdiff_t(film.stream_index(ride.phase, viewer));
+    if (slot == nullptr) {
+      stream->riders = 0;
+      stream->lease = {};
+      continue;
+    }
+    if (stream == film.streams.end() || stream->phase != slot->phase ||
+        stream->only != slot->only) {
+      stream = film.streams.insert(stream, {slot->phase, slot->only});
+    }
+    stream->riders = slot->riders;
+    stream->lease.book(budget_, film.timeline, film.rate, slot->phase, slot->blocks, now);
+  }
+}
+
 void Plant::board(Viewer& viewer, Route route, Time now) {
   Film& film = *viewer.film;
   const RiderId rider = rider_of(viewer.id);
@@ -123,13 +142,11 @@ void Plant::board(Viewer& viewer, Route route, Time now) {
 }
 
 bool Plant::is_catching_up(Film& film) {
-  bool any = false;
-  for (Viewer* viewer : film.viewers) {
-    viewer->catches_up =
-        viewer->catches_up && transport_.backlog(rider_of(viewer->id)) > ByteCount{};
-    any = any || viewer->catches_up;
+  std::vector<ViewerId>& viewers = film.catching_up;
+  while (!viewers.empty() && transport_.backlog(rider_of(viewers.back())) == ByteCount{}) {
+    viewers.pop_back();
   }
-  return any;
+  return !viewers.empty();
 }
 
 void Plant::sweep(Film& film, Time now) {

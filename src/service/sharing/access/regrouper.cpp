@@ -15,7 +15,6 @@ constexpr Duration kAdviceWithin = 400ms;
 constexpr Duration kSuccessorWithin = 1500ms;
 constexpr Duration kRetryMovesAfter = 100ms;
 constexpr std::size_t kMostMergeTimes = 100'000;
-constexpr Seconds kLongestReview = 30;
 // However much changes in a title, its passes leave the node most of its time.
 constexpr int kRestsPerPass = 8;
 constexpr std::size_t kPiecesPerViewer = 60;
@@ -168,12 +167,11 @@ Time Regrouper::regroup(Film& film, Time now) {
   film.most_useful_room = price_.most_useful_room(film);
   servers_.inform(film, furthest(film), now);
   keeper_.review(film, now);
-  // Prices drift, so every title is looked at again now and then.
   Pass pass{.film = film,
             .now = now,
             .sources = Sources(film, price_.affordable(film), now),
             .may_order = now >= film.order_after,
-            .next = now + to_duration(std::clamp(price_.stream_worth() / 4, 2.0, kLongestReview))};
+            .next = kNever};
   if (!pass.may_order) pass.next = film.order_after;
 
   supply_players(pass);

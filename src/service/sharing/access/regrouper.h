@@ -21,7 +21,7 @@ class Regrouper {
         memory_(memory),
         work_(work) {}
 
-  // Returns when it should be done again, if nothing happens before.
+  // Returns when it must be done again, if it has left something undone.
   Time regroup(Film& film, Time now);
 
   // How a viewer with this picture would choose its sources now.

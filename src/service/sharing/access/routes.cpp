@@ -79,12 +79,28 @@ const Slot* stream_to_prefetch(std::span<const Passenger> passengers, const Time
 
 }  // namespace
 
-Timetable::Timetable(const Film& film, Time now) {
-  slots_.reserve(film.streams.size() + 2);
-  for (const VirtualStream& stream : film.streams) {
-    slots_.push_back({stream.phase, stream.only,
-                      stream.lease.blocks() & film.coming(stream.phase, now), stream.riders});
+Timetable::Timetable(const Viewer& viewer, Band band, Time now) {
+  const Film& film = *viewer.film;
+  const auto slot_of = [&](const VirtualStream& stream) {
+    return Slot{stream.phase, stream.only, stream.lease.blocks() & film.coming(stream.phase, now),
+                stream.riders};
+  };
+  for (auto stream =
+           std::ranges::lower_bound(film.streams, band.most, std::greater{}, &VirtualStream::phase);
+       stream != film.streams.end() && stream->phase >= band.least; ++stream) {
+    slots_.push_back(slot_of(*stream));
   }
+  for (const Ride& ride : viewer.route) {
+    if (find(viewer, ride.phase) != nullptr) continue;
+    slots_.insert(place_of(viewer, ride.phase),
+                  slot_of(film.streams[film.stream_index(ride.phase, viewer)]));
+  }
+}
+
+const Slot* Timetable::find(const Viewer& viewer, Phase phase) const {
+  const std::pair key{phase, only_for(viewer)};
+  const auto slot = std::ranges::lower_bound(slots_, key, std::greater{}, key_of);
+  return slot != slots_.end() && key_of(*slot) == key ? &*slot : nullptr;
 }
 
 std::vector<Slot>::iterator Timetable::place_of(const Viewer& viewer, Phase phase) {
@@ -122,6 +138,11 @@ Phase Passenger::lasting() const {
     if (draw.blocks.contains(last)) return draw.phase;
   }
   return Phase::already();
+}
+
+Band band_of(const Passenger& passenger) {
+  return {passenger.need - kLeadSlack - 2 * kJitter,
+          std::max(passenger.room, passenger.need + kLevel) + 2 * kJitter};
 }
 
 void choose_route(std::span<Passenger> passengers, const Timetable& timetable, Thrift thrift,

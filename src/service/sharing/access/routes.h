@@ -19,7 +19,9 @@ struct Slot {
 class Timetable {
  public:
   Timetable() = default;
-  Timetable(const Film& film, Time now);
+  // Only the streams that one viewer's change can touch: those that it rides, and those in `band`.
+  // A title in a storm has thousands more.
+  Timetable(const Viewer& viewer, Band band, Time now);
 
   void add(const Viewer& viewer, const Route& route);
   // A stream that has other riders keeps all its blocks, until the title is next regrouped.
@@ -27,6 +29,7 @@ class Timetable {
 
   std::span<const Slot> slots() const { return slots_; }  // foremost first
   std::span<const Slot> between(Phase least, Phase most) const;
+  const Slot* find(const Viewer& viewer, Phase phase) const;  // null if nobody rides it
 
  private:
   std::vector<Slot>::iterator place_of(const Viewer& viewer, Phase phase);
@@ -60,6 +63,9 @@ struct Thrift {
   // A box with no more room than this saves more by prefetching than by being sent film early.
   Seconds most_prefetched = 0;
 };
+
+// All the phases at which a viewer who is starting may be given a ride.
+Band band_of(const Passenger& passenger);
 
 // Sets the route of the first of these, and leaves room on its stream for those behind.
 void choose_route(std::span<Passenger> passengers, const Timetable& timetable, Thrift thrift,

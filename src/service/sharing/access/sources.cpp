@@ -21,20 +21,25 @@ constexpr std::size_t kLinksPerPiece = 8;
 
 Seconds over(Seconds reach) { return std::max(reach, kOverReach * reach); }
 
+// From behind the reader's picture to beyond the furthest source that it would follow.
+Band reach_of(const Reader& reader) {
+  const Seconds reach = std::max({0.0, reader.reach, reader.lasting_reach, reader.held_reach});
+  return {reader.need - 2 * kLead, reader.room + over(reach) + kLead};
+}
+
 }  // namespace
 
-Sources::Sources(const Film& film, Seconds affordable, Time now, bool joins)
+Sources::Sources(const Film& film, const Reader& reader, Time now)
+    : Sources(film, reach_of(reader), now) {}
+
+Sources::Sources(const Film& film, Band band, Time now)
     : film_(film),
-      affordable_(affordable),
       now_(now),
-      held_(film.held(now)),
+      held_(film.held(now, band)),
       kept_(film.kept & held_),
-      work_(film.holds.size() + film.feeds.size() + (joins ? film.offers.size() : 0)) {
-  const std::size_t most = film.feeds.size() + film.offers.size() + 1;
-  sources_.reserve(most);
-  by_phase_.reserve(most);
-  phases_.reserve(most);
+      work_(film.holds.size() + film.feeds.size()) {
   for (const Feed& feed : film.feeds) {
+    if (!band.contains(feed.phase)) continue;
     if (!feed.carries_play() || (feed.use == Use::kFill && !feed.is_sure())) continue;
     int index = find(feed.server, feed.stream, feed.phase);
     if (index < 0) index = add(feed.phase, feed.server, feed.stream);
@@ -47,7 +52,12 @@ Sources::Sources(const Film& film, Seconds affordable, Time now, bool joins)
     source.subscribed.insert(coming);
     source.granted.insert(coming);
   }
-  if (!joins) return;
+}
+
+Sources::Sources(const Film& film, Seconds affordable, Time now) : Sources(film, Band::all(), now) {
+  affordable_ = affordable;
+  work_ += film.offers.size();
+  sources_.reserve(sources_.size() + film.offers.size() + 1);
   const auto subscribed = static_cast<std::ptrdiff_t>(by_phase_.size());
   for (const Offer& offer : film.offers) {
     const int index = find(offer.server, offer.stream, offer.phase);

@@ -64,8 +64,9 @@ using Supply = absl::InlinedVector<Draw, 3>;
 class Sources {
  public:
   // `affordable` is the most film that the node can hold for a merge that has yet to begin.
-  // Unless some reader `joins`, the streams that the node has not subscribed to are left out.
-  Sources(const Film& film, Seconds affordable, Time now, bool joins = true);
+  Sources(const Film& film, Seconds affordable, Time now);
+  // Only those within the reach of one reader who joins nothing. A busy title has thousands more.
+  Sources(const Film& film, const Reader& reader, Time now);
 
   Supply choose(const Reader& reader) const;
   // Only from what is held or granted, at whatever cost.
@@ -84,6 +85,7 @@ class Sources {
   // The pieces that it has handled so far.
   std::size_t work() const { return work_; }
   const BlockSet& held() const { return held_; }
+  const BlockSet& kept() const { return kept_; }
   const std::vector<Source>& all() const { return sources_; }
   // The source that this feed is a subscription to, if it is for play.
   const Source* of(const Feed& feed) const;
@@ -96,6 +98,9 @@ class Sources {
     bool begun;  // the node is taking it already
   };
   using Links = absl::InlinedVector<Link, 16>;
+
+  // Of the node's own feeds.
+  Sources(const Film& film, Band band, Time now);
 
   int add(Phase phase, ServerId server, StreamId stream);
   int find(ServerId server, StreamId stream, Phase phase) const;
@@ -111,7 +116,7 @@ class Sources {
   void take(int source, const BlockSet& blocks, bool leads, BlockSet& rest, Supply& supply) const;
 
   const Film& film_;
-  Seconds affordable_;
+  Seconds affordable_ = 0;
   Time now_;
   BlockSet held_;
   BlockSet kept_;  // those of them that stay in any case

@@ -1,7 +1,9 @@
 #include "service/sharing/access/starter.h"
 
+#include "base/core/error.h"
 #include "service/sharing/access/scans.h"
 #include "service/sharing/start.h"
+
 namespace kvod::sharing {
 namespace {
 
@@ -87,11 +89,12 @@ bool is_hurried_at_servers(const Viewer& viewer, Time now) {
 // Books a viewer's new route and asks in place of its old ones, and undoes that unless it is kept.
 class Starter::Trial {
  public:
-  Trial(Plant& plant, Viewer& viewer, Time now)
+  Trial(Plant& plant, Viewer& viewer, Band band, Time now)
       : plant_(plant),
         viewer_(viewer),
+        band_(band),
         now_(now),
-        old_(*viewer.film, now),
+        old_(viewer, band, now),
         old_asks_(viewer.asks.rate()),
         before_(plant.budget().reserved()),
         occupancy_(plant.occupancy()),
@@ -102,17 +105,23 @@ class Starter::Trial {
   Trial& operator=(const Trial&) = delete;
   ~Trial() {
     if (!kept_) {
-      plant_.book(*viewer_.film, old_, now_);
+      book_streams(old_);
       viewer_.asks = plant_.budget().book({old_asks_});
     }
     plant_.sweep(*viewer_.film, now_);
+  }
+
+  void add(const Route& route) {
+    const auto is_in_band = [this](const Ride& ride) { return band_.contains(ride.phase); };
+    ensure(std::ranges::all_of(route, is_in_band), "a trial knows the streams that it changes");
+    timetable.add(viewer_, route_ = route);
   }
 
   // Returns what stands in its way, if anything does.
   std::optional<Outcome> book(Mode mode, Phase picture, std::optional<capacity::StartRate> start,
                               Terms terms) {
     capacity::Budget& budget = plant_.budget();
-    plant_.book(*viewer_.film, timetable, now_);
+    book_streams(timetable);
     viewer_.asks = budget.book({Plant::asks_of(viewer_, mode)});
     rise_ = budget.reserved() - before_;
     // A picture that stands still never waits behind the room for a failure.
@@ -138,6 +147,11 @@ class Starter::Trial {
   }
 
  private:
+  void book_streams(const Timetable& streams) {
+    plant_.book(viewer_, viewer_.route, streams, now_);
+    plant_.book(viewer_, route_, streams, now_);
+  }
+
   HubAccount::Verdict judge_for_hub(Mode mode, Phase picture, Priority priority) {
     // A box that comes home has been counted here all along.
     const bool takes_nothing =
@@ -156,7 +170,9 @@ class Starter::Trial {
 
   Plant& plant_;
   Viewer& viewer_;
+  Band band_;
   Time now_;
+  Route route_;  // the new one
   Timetable old_;
   Rate old_asks_;
   Rate before_;
@@ -188,11 +204,11 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Film& film = *viewer.film;
   Request& request = *viewer.request;
   auto [picture, lacking] = start_of(viewer, now);
-  Sources sources(film, price_.affordable(film), now, false);
   Reader reader = regrouper_.reader_of(viewer, picture, std::move(lacking), now);
   // Memory that would be dear is still better than waiting for a server.
   if (request.delayed) reader.held_reach = std::max(reader.held_reach, price_.affordable(film) / 4);
   reader.join_nothing();
+  Sources sources(film, reader, now);
   // It starts just in time, and is regrouped with the rest in a moment.
   const BlockRange in_reach = film.coming(reader.room, now);
   // Boxes flee from one strained node of a hub to the next, so there every backlog needs a start.
@@ -205,11 +221,11 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Rate rise;
   std::optional<capacity::StartRate> rate;
   {
-    Trial trial(plant_, viewer, now);
+    Trial trial(plant_, viewer, band_of(passenger), now);
     Route old = std::exchange(viewer.route, {});
     choose_route({&passenger, 1}, trial.timetable, {}, now);
     viewer.route = std::move(old);
-    trial.timetable.add(viewer, passenger.route);
+    trial.add(passenger.route);
     const BlockIndex backlog = blocks_due(film, passenger.route, now);
     if (backlog > 0) {
       const bool alone = begins_alone(passenger, trial.timetable, now);
@@ -219,7 +235,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     rise = trial.rise();
     // Until the title is next regrouped, this keeps the film that it counts on.
     for (const Draw& draw : passenger.supply) {
-      for (const BlockRange run : sources.sure(draw)) {
+      for (const BlockRange run : sources.sure(draw) - sources.kept()) {
         film.holds.push_back({run, draw.phase, picture - kLead});
       }
     }
@@ -244,7 +260,8 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       if (lands) keeper_.land(film, reader.lacking.hull().from, now);
       viewer.lacking = std::move(passenger.lacking);
       viewer.split_at = now;
-      viewer.catches_up = hurried && !rate;
+      std::erase(film.catching_up, viewer.id);
+      if (hurried && !rate) film.catching_up.push_back(viewer.id);
       conclude(viewer, Mode::kPlay, picture, now);
       return Outcome::kGranted;
     }
@@ -291,7 +308,7 @@ Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
 
   Rate rise;
   {
-    Trial trial(plant_, viewer, now);
+    Trial trial(plant_, viewer, {}, now);
     const auto obstacle = trial.book(mode, picture, {}, terms);
     if (obstacle && (mode == Mode::kScan || !viewer.admitted)) return *obstacle;
     rise = trial.rise();
@@ -349,6 +366,8 @@ void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.picture = picture;
   viewer.since = now;
   plant_.exposure().count(viewer, 1);
+  // The servers need its place only to plan merges, and are told at the title's next regrouping.
+  if (!viewer.reported && work_.is_rushed(now)) return;
   if (viewer.film->informed.empty()) {
     servers_.inform(*viewer.film, regrouper_.furthest(*viewer.film), now);
   }

@@ -22,13 +22,14 @@ class Starter {
   };
 
   Starter(Plant& plant, Servers& servers, Feeds& feeds, Keeper& keeper, const BufferPrice& price,
-          const Regrouper& regrouper)
+          const Regrouper& regrouper, const Work& work)
       : plant_(plant),
         servers_(servers),
         feeds_(feeds),
         keeper_(keeper),
         price_(price),
-        regrouper_(regrouper) {}
+        regrouper_(regrouper),
+        work_(work) {}
 
   static Priority priority_at_servers(const Viewer& viewer);
   Outcome attempt(Viewer& viewer, Terms terms, Time now);
@@ -51,6 +52,7 @@ class Starter {
   Keeper& keeper_;
   const BufferPrice& price_;
   const Regrouper& regrouper_;
+  const Work& work_;
 };
 
 }  // namespace kvod::sharing

@@ -6,11 +6,13 @@ namespace kvod::sharing {
 namespace {
 
 using namespace std::chrono_literals;
+using Urgency = RegroupAgenda::Urgency;
 
 constexpr Duration kOrderAgainAfter = 2s;
 // A box that has only rebooted goes after guests whose film runs out sooner than this.
 constexpr Duration kRebootsYield = 2s;
 
+constexpr Seconds kLongestReview = 30;
 constexpr Seconds kWorthCorrecting = 0.25;
 constexpr double kMostDrift = 0.002;
 
@@ -28,8 +30,10 @@ AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects&
       price_(limits_),
       keeper_(limits_, price_, servers_, feeds_),
       regrouper_(plant_, servers_, feeds_, keeper_, price_, memory_, work_),
-      starter_(plant_, servers_, feeds_, keeper_, price_, regrouper_),
-      requests_(limits_, plant_, starter_, servers_, work_) {}
+      starter_(plant_, servers_, feeds_, keeper_, price_, regrouper_, work_),
+      requests_(limits_, plant_, starter_, servers_, work_),
+      guests_(requests_),
+      agenda_(limits_.id) {}
 
 Viewer* AccessPolicy::State::find(ViewerId id) {
   const auto found = viewers_.find(id);
@@ -74,7 +78,8 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
   viewer.since = now;
   film.viewers.push_back(&viewer);
   plant_.exposure().arrive(viewer, now);
-  changed(film, now);
+  work_.count_request(now);
+  tidy_up(film, now);
 
   Request request{.command = command, .priority = Priority::kNewcomer, .since = now, .turn = now};
   if (is_admitted(standing)) {
@@ -86,10 +91,15 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
   }
   request.plays_on = command.mode == Mode::kPlay &&
                      (standing == Standing::kAdmitted || standing == Standing::kHomecoming);
-  requests_.add(viewer, std::move(request), now);
+  if (is_admitted(standing) && work_.is_rushed(now)) {
+    guests_.add(viewer, std::move(request), now);
+  } else {
+    requests_.add(viewer, std::move(request), now);
+  }
 }
 
 void AccessPolicy::State::control(Time now, Viewer& viewer, const Command& command) {
+  work_.count_request(now);
   // What it was being sent is of no more use, and it asks again as if its node had failed.
   if (command.ends_outage && viewer.admitted) {
     displace(viewer, now);
@@ -316,8 +326,8 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Granted& grant
   }
   requests_.answered(*film, asked, nullptr, now);
   // Film that is being shed is given up only once its replacement has been granted.
-  if (now < film->shed_until) regroup_by(*film, now + kRegroupAfter);
-  changed(*film, now);
+  if (now < film->shed_until) agenda_.add(*film, now + kRegroupAfter);
+  tidy_up(*film, now);
 }
 
 void AccessPolicy::State::on(Time now, ServerId /*server*/, const Denied& denied) {
@@ -361,7 +371,7 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Occupancy& pee
 }
 
 void AccessPolicy::State::changed(Film& film, Time now) {
-  regroup_by(film, now + regroup_after(film));
+  agenda_.add(film, now + regroup_after(film));
 }
 
 // Nobody's film depends on this regrouping. Each title has its own delay, so that they do not all
@@ -370,19 +380,27 @@ void AccessPolicy::State::may_share_better(Film& film, Time now, Duration within
   if (limits_.short_of_time) {
     within += to_duration(kSharingWaits * Random(raw(film.id), raw(limits_.id)).between(1, 3));
   }
-  regroup_by(film, now + within);
+  agenda_.add(film, now + within, Urgency::kCanWait);
 }
 
-void AccessPolicy::State::regroup_by(Film& film, Time at) {
-  at = std::max(at, film.rests_until);
-  if (at >= film.regroup_at) return;
-  film.regroup_at = at;
-  agenda_.add(at, film.id);
+// A start leases all that it needs, and often more than it will keep.
+void AccessPolicy::State::tidy_up(Film& film, Time now) {
+  agenda_.add(film, now + regroup_after(film), Urgency::kCanWait);
+}
+
+// A request may be waiting for the very streams that a regrouping would free.
+bool AccessPolicy::State::puts_off_regrouping(Time now) const {
+  if (!work_.is_rushed(now)) return false;
+  const capacity::Budget& budget = plant_.budget();
+  const bool is_tight = budget.free_for(Priority::kFailover) < budget.pool() || servers_.spare() < kOneStream;
+  return !is_tight || requests_.waiting() == 0;
 }
 
 void AccessPolicy::State::regroup(Film& film, Time now) {
   restart_the_stalled(film, now);
-  film.regroup_at = kNever;
+  film.regroup_at = film.regroup_latest = kNever;
+  // Prices drift, so every title is looked at again now and then.
+  const Seconds review_in = std::clamp(price_.stream_worth() / 4, 2.0, kLongestReview);
   const Time next = regrouper_.regroup(film, now);
   // A request whose feed has been given up meanwhile must ask again.
   requests_.reconsider(film, now);
@@ -391,7 +409,8 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
   if (idle) {
     films_.erase(TitleId{film.id});
   } else {
-    regroup_by(film, std::min(next, servers_.expects_holders(film, now).value_or(kNever)));
+    agenda_.add(film, std::min(next, servers_.expects_holders(film, now).value_or(kNever)));
+    agenda_.add(film, now + to_duration(review_in), Urgency::kCanWait);
   }
 }
 
@@ -409,7 +428,7 @@ void AccessPolicy::State::shed(Time now) {
     if (now >= film->shed_until) excess -= bytes_in(freed, film->rate);
     film->most_hold = film->longest_hold / 2;
     film->shed_until = now + kShedFor;
-    regroup_by(*film, now);
+    agenda_.add(*film, now);
   }
 }
 
@@ -438,7 +457,7 @@ void AccessPolicy::State::finish(Time now) {
     Viewer* viewer = find(id);
     if (viewer == nullptr) continue;
     if (kind == Kind::kGranted) {
-      changed(*viewer->film, now);
+      tidy_up(*viewer->film, now);
       effects_.granted(now, id, viewer->command);
     } else if (kind == Kind::kCrowdedOut) {
       effects_.crowded_out(now, id);
@@ -453,18 +472,20 @@ void AccessPolicy::State::finish(Time now) {
 
 void AccessPolicy::State::advance(Time now) {
   while (agenda_.next() <= now && !work_.is_spent()) {
-    const Time at = agenda_.next();
-    Film* film = find(agenda_.take());
-    if (film != nullptr && film->regroup_at == at) regroup(*film, now);
+    const auto [title, at] = agenda_.take();
+    Film* film = find(title);
+    if (film == nullptr || film->regroup_at != at) continue;
+    if (!puts_off_regrouping(now) || !agenda_.put_off(*film, now)) regroup(*film, now);
   }
   // Requests have a share of their own, so that titles that are always due cannot keep them
   // waiting.
   work_.begin_share();
+  guests_.advance(now, [this](ViewerId id) { return find(id); });
   requests_.advance(now);
 }
 
 Time AccessPolicy::State::deadline() const {
-  const Time busy = std::min({agenda_.next(), requests_.deadline(), price_.deadline()});
+  const Time busy = std::min({agenda_.next(), guests_.deadline(), requests_.deadline(), price_.deadline()});
   return std::min(plant_.hub().deadline(), films_.empty() ? kNever : busy);
 }
 

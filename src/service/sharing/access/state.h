@@ -2,8 +2,8 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "base/core/due_queue.h"
-#include "service/sharing/access/request_queue.h"
+#include "service/sharing/access/guest_queue.h"
+#include "service/sharing/access/regroup_agenda.h"
 
 namespace kvod::sharing {
 
@@ -48,7 +48,8 @@ class AccessPolicy::State {
   std::vector<Film*> films();  // in an order that replays
   void changed(Film& film, Time now);
   void may_share_better(Film& film, Time now, Duration within);
-  void regroup_by(Film& film, Time at);
+  void tidy_up(Film& film, Time now);
+  bool puts_off_regrouping(Time now) const;
   void regroup(Film& film, Time now);
   void lose(Film& film, const Feed& feed, Time now);
   void displace(Viewer& viewer, Time now, BlockIndex unsent_from = kLastBlock);
@@ -67,10 +68,11 @@ class AccessPolicy::State {
   Regrouper regrouper_;
   Starter starter_;
   RequestQueue requests_;
+  GuestQueue guests_;
+  RegroupAgenda agenda_;
   absl::node_hash_map<TitleId, Film> films_;
   absl::node_hash_map<ViewerId, Viewer> viewers_;
   absl::flat_hash_map<TitleId, std::array<bool, 2>> resident_;
-  DueQueue<TitleId> agenda_;  // an entry counts only if its time is the title's `regroup_at`
 };
 
 }  // namespace kvod::sharing
