@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRepeat = 30ms;
 constexpr Duration kSlowRepeat = 250ms;
+constexpr Duration kCrowdRepeat = 500ms;
 constexpr Duration kPoll = 20ms;  // so that jitter leaves no break in the answers
 constexpr Duration kAnswerWait = 100ms;
 constexpr Backoff kBusyRepeat{500ms, 2s};
@@ -63,6 +64,12 @@ void Attachment::demand(Time now, std::uint32_t command) {
   standing_since_ = kNever;
   copies_owed_ = 2;
   repeats_ = 0;
+  in_crowd_ = false;
+}
+
+void Attachment::ask_as_one_of_a_crowd() {
+  in_crowd_ = true;
+  copies_owed_ = 1;
 }
 
 void Attachment::notice_hold_up(Time now) {
@@ -75,12 +82,21 @@ void Attachment::notice_hold_up(Time now) {
   talks_since_ = kNever;
 }
 
+Time Attachment::quiet_at() const { return heard_ + kSilence; }
+
+void Attachment::note_lost(Time now) {
+  notice_hold_up(now);
+  lost_ = now >= quiet_at();
+}
+
 Time Attachment::want_due() const {
   if (copies_owed_ > 0) return sent_;
   if (unanswered_ > kDeafAfter) return sent_ + kSlowRepeat;
   Duration interval = pressed_ ? kKeepAlive : kPatientKeepAlive;
   if (unanswered_ > 0) interval = kAnswerWait;
-  if (!granted()) {
+  if (!granted() && in_crowd_) {
+    interval = std::min(interval, kCrowdRepeat);
+  } else if (!granted()) {
     interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
   }
   if (polls_ && !beacons_.ever_heard()) interval = std::min(interval, kPoll);
@@ -118,6 +134,7 @@ void Attachment::heard(Time now) {
   notice_hold_up(now);
   if (std::exchange(probes_, 0) > 0) wary_until_ = now + kAlarmRemembered;
   heard_ = now;
+  lost_ = false;
 }
 
 void Attachment::heard_talking(Time now) {
@@ -148,7 +165,9 @@ void Attachment::receive(Time now, const wire::Status& status) {
   if (status.has_standby()) standby_ = AccessId{status.standby()};
   // A node speaks unasked only until it hears that its groups are joined, and holds film back.
   const bool prompted = unanswered_ == 0 && now >= sent_ + kRepeat;
-  if (prompted || groups_version_ != status.groups_version()) {
+  // A box of a crowd leaves its first answer and its grant unanswered, unless they name a group.
+  const bool needs_no_answer = in_crowd_ && !granted() && status.groups().empty();
+  if ((prompted || groups_version_ != status.groups_version()) && !needs_no_answer) {
     copies_owed_ = std::max(copies_owed_, 1);
   }
   // One that is only repeated does not show that the node hears the box. A node that keeps no
@@ -193,7 +212,7 @@ bool Attachment::falters(Time now) const {
 }
 
 bool Attachment::failed() const {
-  return !serving_ || probes_ > (pressed_ ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;
+  return !serving_ || lost_ || probes_ > (pressed_ ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;
 }
 
 }  // namespace kvod::box

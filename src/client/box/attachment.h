@@ -24,10 +24,18 @@ class Attachment {
   void set_pressed(bool pressed) { pressed_ = pressed; }
   // If it hears no beacon, it asks often, to see whether the node flaps.
   void poll_for_want_of_beacons() { polls_ = true; }
+  // All the boxes of a failed node ask at once, and their repeats would bury the node that adopts
+  // them. Its film comes whether or not the box has heard of the grant.
+  void ask_as_one_of_a_crowd();
   // Whatever has held the box up may have held up its node too, and all the other boxes. So the box
   // then takes the node for busy, and holds nothing against it for a moment.
   void notice_hold_up(Time now);
   bool is_excused(Time now) const { return now < excused_until_; }
+  // When three of its beacons will have been missed, unless it is heard before.
+  Time quiet_at() const;
+  // The servers have given it up. That counts only while the box does not hear it either.
+  void note_lost(Time now);
+  bool is_lost() const { return lost_; }
   Time want_due() const;
   void send(Time now, wire::Want want);
   void say_goodbye(std::uint64_t session, bool fled = false);
@@ -97,7 +105,9 @@ class Attachment {
   int unanswered_ = 0;  // Wants sent since its last answer
   std::uint32_t wants_heard_ = 0;
   bool pressed_ = true;
+  bool in_crowd_ = false;
   bool serving_ = true;
+  bool lost_ = false;
   bool full_ = false;
   bool slow_ = false;
   bool sends_away_ = false;

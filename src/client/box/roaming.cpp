@@ -83,8 +83,11 @@ bool Roaming::receive(Time now, Address from, const wire::Beacon& beacon) {
     has_heard_beacon_ = true;
     home_.receive(now, beacon);
   }
+  const bool testifies = witness_ && from == witness_->address && id == witness_->id &&
+                         std::ranges::count(beacon.lost(), raw(current_->node().id)) > 0;
+  if (testifies) current_->note_lost(now);
   Attachment* sender = attachment_at(from);
-  if (sender == nullptr || id != sender->node().id) return false;
+  if (sender == nullptr || id != sender->node().id) return testifies;
   has_heard_beacon_ = true;
   sender->receive(now, beacon);
   return !beacon.serving() || trial_ || beacon_is_poor(now) || (away && home_.due(now, true));
@@ -120,6 +123,7 @@ void Roaming::advance(Time now, Condition condition) {
   if (troubled && std::exchange(troubled_at_, now) + kCalm < now) flights_ = choices_ = 0;
   if (!current_->failed()) peer_was_silent_ = false;
   if (hub_.digest() != hub_heeded_) listen_to_beacons();
+  call_witness(now);
 
   if (trial_) conclude(now, judge(now));
   if (const Cause why = cause(now); !trial_ && why != Cause::kNone && peers_.may_try(now)) {
@@ -132,8 +136,10 @@ void Roaming::advance(Time now, Condition condition) {
 }
 
 Time Roaming::deadline() const {
-  if (!trial_) return current_->want_due();
-  return std::min({current_->want_due(), trial_->candidate->want_due(), trial_->sample_at});
+  const bool may_call_witness = !is_quiet_ && current_->standby();
+  const Time own = std::min(current_->want_due(), may_call_witness ? current_->quiet_at() : kNever);
+  if (!trial_) return own;
+  return std::min({own, trial_->candidate->want_due(), trial_->sample_at});
 }
 
 const Attachment& Roaming::source() const {
@@ -161,6 +167,15 @@ Roaming::Cause Roaming::cause(Time now) const {
   return homesick ? Cause::kHome : Cause::kNone;
 }
 
+// Listening costs no node anything, so a box may begin long before it would ask.
+void Roaming::call_witness(Time now) {
+  const bool is_quiet = now >= current_->quiet_at();
+  if (std::exchange(is_quiet_, is_quiet) == is_quiet) return;
+  const auto standby = std::ranges::find(hub_.nodes(), current_->standby(), &Node::id);
+  witness_ = is_quiet && standby != hub_.nodes().end() ? std::optional(*standby) : std::nullopt;
+  listen_to_beacons();
+}
+
 // Its node's multicast has stopped, or its link flaps. Film may still come, but will not for long.
 bool Roaming::beacon_is_poor(Time now) const {
   return (has_heard_beacon_ && current_->misses_beacon()) ||
@@ -173,6 +188,9 @@ void Roaming::begin_trial(Time now, Cause cause) {
   trial_ = {std::make_unique<Attachment>(now, node, command_, uplink_, jitter_, hears_multicast),
             cause, now};
   if (cause == Cause::kHome) trial_->candidate->poll_for_want_of_beacons();
+  if (cause == Cause::kFailure && condition_.settled && !condition_.nearly_dry) {
+    trial_->candidate->ask_as_one_of_a_crowd();
+  }
   listen_to_beacons();
 }
 
@@ -250,7 +268,7 @@ Time Roaming::line_proven_at() const {
   const Time answered = trial_->candidate->answered_at();
   if (answered == kNever) return kNever;
   const bool in_doubt = peer_was_silent_ || answered > trial_->began + kPromptAnswer;
-  return in_doubt ? answered + kTimeToBeHeard : answered;
+  return in_doubt && !current_->is_lost() ? answered + kTimeToBeHeard : answered;
 }
 
 void Roaming::conclude(Time now, Verdict verdict) {
@@ -349,6 +367,7 @@ void Roaming::listen_to_beacons() {
   const auto listen = [&](const Node& node) { beacons.emplace(node.beacon, node.address); };
   listen(current_->node());
   if (trial_) listen(trial_->candidate->node());
+  if (witness_) listen(*witness_);
   if (hub_.home() != nullptr) listen(*hub_.home());
   beacons_.change_to(std::move(beacons));
 }

@@ -66,6 +66,7 @@ class Roaming {
   static bool has_fed(const Trial& trial);
 
   Cause cause(Time now) const;
+  void call_witness(Time now);
   bool beacon_is_poor(Time now) const;
   void begin_trial(Time now, Cause cause);
   Node next_peer(Time now);
@@ -95,6 +96,8 @@ class Roaming {
   std::optional<Trial> trial_;
   Memberships beacons_;
   std::uint32_t hub_heeded_ = 0;
+  bool is_quiet_ = false;  // the box's node, when it last looked
+  std::optional<Node> witness_;  // a peer, whose beacon will say if the box's quiet node is dead
   bool has_heard_beacon_ = false;
   HomeWatch home_;
 

@@ -59,6 +59,43 @@ TEST_F(Field, ADeadNodesBoxesLandEvenly) {
   for (const Home& home : homes) EXPECT_TRUE(home.unharmed());
 }
 
+TEST_F(Field, BoxesLeaveADeadNodeAsSoonAsItsServersHaveGivenItUp) {
+  for (FrameIndex count = 0; count < 10; ++count) watch(options(), 5000 * count);
+  run(4s);
+  nodes[0].stopped = true;
+  run(400ms);
+  for (const Home& home : homes) EXPECT_EQ(home.moves(), 1);
+}
+
+TEST_F(Field, ABoxThatHearsOnlyItsNodesPeersForAMomentStays) {
+  Home& home = watch(options());
+  run(4s);
+  home.line_loss = [&](Address peer, ByteView) { return peer == nodes[0].address; };
+  run(400ms);
+  home.line_loss = {};
+  run(2s);
+  EXPECT_EQ(home.moves(), 0);
+  EXPECT_TRUE(home.unharmed());
+}
+
+TEST_F(Field, AGuestCostsItsNewNodeAChallengeAnAnswerAndAGrant) {
+  const Home& home = watch(options());
+  run(4s);
+  int messages = 0;
+  for (Node& node : nodes) {
+    node.plant_loss = [&](Address, ByteView datagram) {
+      messages += wire::kind_of(datagram) == wire::Kind::kSession ? 1 : 0;
+      return false;
+    };
+  }
+  nodes[0].stopped = true;
+  run(800ms);
+  EXPECT_EQ(home.moves(), 1);
+  EXPECT_EQ(messages, 3);
+  run(3s);
+  EXPECT_TRUE(home.unharmed());
+}
+
 TEST_F(Field, ABoxThatIsSentAwayTriesOnePeerAfterAnotherWithoutAPause) {
   for (int count = 0; count < 6; ++count) add_node();
   run(2s);

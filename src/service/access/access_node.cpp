@@ -58,9 +58,10 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         sessions_(config, directory, boxes_, reporter_, store, registry_, policy_, sender_,
                   counters_),
         gauges_(config, directory, sessions_, boxes_, sender_, policy_, cpu_),
-        beacon_(config.id, directory, network,
+        beacon_(config.id, directory, upstream_.lost_peers(), network,
                 config.restarted ? sender_.rest_after_restart() : 0s) {
     sessions_.watch_holders(std::bind_front(&State::lacks_holders, this));
+    sessions_.watch_peers(std::bind_front(&LostPeers::has, &upstream_.lost_peers()));
     if (config.flash.drive != nullptr) mount_flash(config);
   }
 

@@ -2,6 +2,7 @@
 
 #include "base/core/directory.h"
 #include "protocol/wire/network.h"
+#include "service/access/lost_peers.h"
 
 namespace kvod::access {
 
@@ -11,8 +12,8 @@ class Beacon {
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
 
   // It does not serve for its first `warm_up`.
-  Beacon(AccessId node, const Directory& directory, wire::Network& network, Duration warm_up)
-      : node_(node), directory_(directory), network_(network), warm_up_(warm_up) {}
+  Beacon(AccessId node, const Directory& directory, const LostPeers& lost, wire::Network& network, Duration warm_up)
+      : node_(node), directory_(directory), lost_(lost), network_(network), warm_up_(warm_up) {}
 
   enum class ShortOfTime : std::uint8_t { kNobody, kThisNode, kItsPeersToo };
 
@@ -30,6 +31,7 @@ class Beacon {
  private:
   AccessId node_;
   const Directory& directory_;
+  const LostPeers& lost_;
   wire::Network& network_;
   Duration warm_up_;
   Time warm_at_ = kNever;

@@ -177,7 +177,11 @@ void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
   Session& session = sessions_.at(viewer);
   const bool first = std::exchange(session.granted, command) == 0;
   session.meter.feed(now, session.mode);
-  if (first && session.standing != Standing::kNewcomer) streams_.share_line(now, session);
+  // The node that the box has left may send to it for a while yet, unless that node is dead.
+  const bool orphaned = session.traits.home && is_lost_(now, *session.traits.home);
+  if (first && session.standing != Standing::kNewcomer && !orphaned) {
+    streams_.share_line(now, session);
+  }
   step(now, session, Event::kGranted);
 }
 

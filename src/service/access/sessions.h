@@ -46,6 +46,7 @@ class Sessions {
   // told to try elsewhere too.
   void set_cut_off(bool cut_off) { cut_off_ = cut_off; }
   void watch_holders(std::function<bool(TitleId)> lacks) { lacks_holders_ = std::move(lacks); }
+  void watch_peers(std::function<bool(Time, AccessId)> is_lost) { is_lost_ = std::move(is_lost); }
   // The boxes keep their standing, and may come back at once.
   void forget_all(Time now);
 
@@ -126,6 +127,7 @@ class Sessions {
   bool cut_off_ = false;
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
   std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };
+  std::function<bool(Time, AccessId)> is_lost_ = [](Time, AccessId) { return false; };
   Time tidy_at_{};
   Time households_at_{};
   std::uint32_t stores_found_ = 0;

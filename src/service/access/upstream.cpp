@@ -127,6 +127,9 @@ void Upstream::link_down(Time now, PeerId server) {
 void Upstream::message(Time now, PeerId id, const wire::link::Message& message) {
   if (message.has_membership()) return regroup(now, id, message.membership());
   if (message.has_viewing_reply()) return registry_.hear(ServerId{id}, message.viewing_reply());
+  if (message.has_lost_node()) {
+    return lost_peers_.hear(now, ServerId{id}, AccessId{message.lost_node()}, servers_.size());
+  }
   if (message.has_avoid_title()) {
     return policy_.avoid(now, ServerId{id}, TitleId{message.avoid_title()});
   }

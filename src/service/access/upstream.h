@@ -6,6 +6,7 @@
 
 #include "base/core/trouble.h"
 #include "protocol/transport/link/links.h"
+#include "service/access/lost_peers.h"
 #include "service/access/registry_client.h"
 #include "service/sharing/access_policy.h"
 
@@ -35,6 +36,7 @@ class Upstream final : public transport::Links::Listener {
   // For how long the node has not caught up with its groups.
   Duration backlog(Time now) const { return now - network_.caught_up_at(now); }
   Troubles troubles() const;
+  const LostPeers& lost_peers() const { return lost_peers_; }
 
   void link_up(Time now, PeerId server) override;
   void link_down(Time now, PeerId server) override;
@@ -76,6 +78,7 @@ class Upstream final : public transport::Links::Listener {
   std::map<PeerId, Server> servers_;
   absl::flat_hash_map<Address, PeerId> by_address_;
   bool hears_groups_ = true;
+  LostPeers lost_peers_;
 };
 
 }  // namespace kvod::access

@@ -120,6 +120,9 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     sender_.remove_receiver(now, node);
     nodes_.erase(node);
     gauges_.forget(node);
+    wire::link::Message message;
+    message.set_lost_node(node);
+    for (const Links::PeerId other : nodes_) links_.send(other, message);
   }
 
   void echoed(Time now, Links::PeerId node, const transport::Link::Echo& echo) override {
