@@ -13,4 +13,4 @@
 **Cost.** In that storm the longest jump rose from about 18 to 20 s, with its picture moving (simulated). The scenarios of the older bug are unchanged.
 A control that is served from the buffer asks no server, so the need can still outgrow the room.
 
-**Test.** `NodeDiesInAStorm.AndControlsHaveLeftTheServersRoomForThoseWhoLivedOnItsBuffer`.
+**Test.** `NodeOfAPairDiesInAStorm.AndControlsHaveLeftTheServersRoomForThoseWhoLivedOnItsBuffer`.

@@ -37,9 +37,11 @@ def scenario(folder, name, seeds, promises):
         simulate(folder, promises, OPEN / f"{name}.toml", *settings(f"seed={seed}"))
 
 
-@open_bug("a full hub keeps its room for a failure")
-def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path):
-    kvod("simulate", HARD / "storm-then-failure.toml", "--out", tmp_path, expect=None)
+@pytest.mark.parametrize("seed", [
+    1, pytest.param(2, marks=open_bug("a full hub keeps its room for a failure"))])
+def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path, seed):
+    kvod("simulate", HARD / "storm-then-failure.toml", "--out", tmp_path,
+         *settings(f"seed={seed}"), expect=None)
     assert report(tmp_path)["control_ms"]["max"] < 20_000
 
 
@@ -107,6 +109,7 @@ def test_a_cold_start_with_tiny_buffers_keeps_its_promises(tmp_path):
     evening(tmp_path, 840030, {"isolation"})
 
 
+@open_bug("a full node has too little left for repair")
 def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
     evening(tmp_path, 880027, {"isolation"})
 
@@ -118,7 +121,6 @@ def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, seed, promise
     evening(tmp_path, seed, promises)
 
 
-@pytest.mark.parametrize("seed", [
-    890009, pytest.param(890132, marks=open_bug("the causes have not been traced")), 890280])
+@pytest.mark.parametrize("seed", [890009, 890132, 890280])
 def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})

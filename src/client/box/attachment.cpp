@@ -212,7 +212,8 @@ bool Attachment::falters(Time now) const {
 }
 
 bool Attachment::failed() const {
-  return !serving_ || lost_ || probes_ > (pressed_ ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;
+  return !serving_ || lost_ || probes_ > (pressed_ ? kProbes : kPatientProbes) ||
+         unanswered_ > kDeafAfter;
 }
 
 }  // namespace kvod::box

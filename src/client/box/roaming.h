@@ -96,7 +96,7 @@ class Roaming {
   std::optional<Trial> trial_;
   Memberships beacons_;
   std::uint32_t hub_heeded_ = 0;
-  bool is_quiet_ = false;  // the box's node, when it last looked
+  bool is_quiet_ = false;        // the box's node, when it last looked
   std::optional<Node> witness_;  // a peer, whose beacon will say if the box's quiet node is dead
   bool has_heard_beacon_ = false;
   HomeWatch home_;

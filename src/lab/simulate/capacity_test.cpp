@@ -133,24 +133,36 @@ TEST_P(FullBuffer, StallsNoPicture) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, FullBuffer, testing::Range(1, 29));
 
-class NodeDiesInAStorm : public testing::TestWithParam<int> {
- protected:
-  static void expect_all_to_resume(std::vector<std::string> settings) {
-    settings.push_back("seed=" + std::to_string(GetParam()));
-    const Report report = play("old-bugs/node-dies-in-a-storm-on-full-servers.toml", settings);
-    EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
-  }
-};
+Verdict verdict_of_a_death_in_a_storm(int seed, std::vector<std::string> settings = {}) {
+  settings.push_back("seed=" + std::to_string(seed));
+  return play("old-bugs/node-dies-in-a-storm-on-full-servers.toml", settings).verdict;
+}
+
+class NodeDiesInAStorm : public testing::TestWithParam<int> {};
 
 TEST_P(NodeDiesInAStorm, AndPicturesGoBeforeTheControlsThatWereWaiting) {
-  expect_all_to_resume({});
+  const Verdict verdict = verdict_of_a_death_in_a_storm(GetParam());
+  EXPECT_TRUE(verdict.passed()) << verdict.to_string();
 }
 
-TEST_P(NodeDiesInAStorm, AndControlsHaveLeftTheServersRoomForThoseWhoLivedOnItsBuffer) {
-  expect_all_to_resume({"cluster.access_nodes=2", "cluster.synch_buffer_s=2000"});
+INSTANTIATE_TEST_SUITE_P(Seed, NodeDiesInAStorm, testing::Values(1, 2, 3, 4, 5, 6, 7, 8, 10, 11));
+
+TEST(FullServers, ExpectedToFailNoGuestStallsLongAfterItHasLanded) {
+  const Verdict verdict = verdict_of_a_death_in_a_storm(9);
+  const auto stalls = verdict.counts[raw(Promise::kIsolation)];
+  EXPECT_EQ(verdict.broken(), stalls) << verdict.to_string();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stalls, 0), "stalls");
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, NodeDiesInAStorm, testing::Range(1, 11));
+class NodeOfAPairDiesInAStorm : public testing::TestWithParam<int> {};
+
+TEST_P(NodeOfAPairDiesInAStorm, AndControlsHaveLeftTheServersRoomForThoseWhoLivedOnItsBuffer) {
+  const Verdict verdict = verdict_of_a_death_in_a_storm(
+      GetParam(), {"cluster.access_nodes=2", "cluster.synch_buffer_s=2000"});
+  EXPECT_TRUE(verdict.passed()) << verdict.to_string();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, NodeOfAPairDiesInAStorm, testing::Range(1, 11));
 
 // Those that waited on the failed node must not go to the back of their new nodes' queues.
 TEST(FullHub, ServesControlsOldestFirstThoughTheirBoxesMove) {

@@ -231,14 +231,13 @@ TEST_F(Overload, ExpectedToFailANodeAdoptsAllOfItsOnlyPeersViewersWithinFiveSeco
 }
 
 // They were admitted while they shared a few streams, and so took little time.
-TEST_F(Overload, ExpectedToFailPeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm) {
+TEST_F(Overload, PeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm) {
   settings_ = {"cluster.access_nodes=3", "audience.0.titles={ranks=1}",
                "fault=[{at_s=47, kind='kill', target='access:0'}]"};
   const Report report = run(kHub, [](Seconds) { return 1.0; });
   EXPECT_EQ(after_[46].gap_frames, 0) << "the storm alone was too much";
   EXPECT_EQ(after_.back().gap_frames, after_[57].gap_frames) << "they never caught up";
-  const auto late = report.verdict.counts[raw(Promise::kResume)];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+  EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0);
 }
 
 }  // namespace

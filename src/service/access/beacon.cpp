@@ -32,7 +32,8 @@ void Beacon::announce(Time now, std::size_t servers_up, bool retired, ShortOfTim
   beacon.set_peers_busy(short_of_time == ShortOfTime::kItsPeersToo);
   for (const AccessId peer : lost_.list(now)) {
     const auto entry = directory_.access_nodes.find(peer);
-    const bool in_hub = entry != directory_.access_nodes.end() && entry->second.hub == self->second.hub;
+    const bool in_hub =
+        entry != directory_.access_nodes.end() && entry->second.hub == self->second.hub;
     if (in_hub) beacon.add_lost(raw(peer));
   }
   network_.send(self->second.beacon, wire::framed(wire::Kind::kBeacon, beacon));

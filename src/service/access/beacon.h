@@ -12,7 +12,8 @@ class Beacon {
   static constexpr Duration kPeriod = std::chrono::milliseconds(50);
 
   // It does not serve for its first `warm_up`.
-  Beacon(AccessId node, const Directory& directory, const LostPeers& lost, wire::Network& network, Duration warm_up)
+  Beacon(AccessId node, const Directory& directory, const LostPeers& lost, wire::Network& network,
+         Duration warm_up)
       : node_(node), directory_(directory), lost_(lost), network_(network), warm_up_(warm_up) {}
 
   enum class ShortOfTime : std::uint8_t { kNobody, kThisNode, kItsPeersToo };

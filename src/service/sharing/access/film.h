@@ -204,7 +204,7 @@ struct Film {
   Timeline timeline;
   Rate rate;
   std::vector<Viewer*> viewers;
-  std::vector<Viewer*> asking;                      // whose requests wait for a server's answer
+  std::vector<Viewer*> asking;  // whose requests wait for a server's answer
   // These began with no start, so each backlog is paid for only while it has its stream to itself.
   std::vector<ViewerId> catching_up;
   absl::flat_hash_map<std::int64_t, int> clusters;  // playing viewers, by second of phase
@@ -228,8 +228,8 @@ struct Film {
   std::vector<std::pair<ServerId, Time>> shunned_until;
   Time regroup_at = kNever;
   Time regroup_latest = kNever;  // in a rush
-  Time rests_until{};  // from its last regrouping
-  Time order_after{};  // a server has just said no
+  Time rests_until{};            // from its last regrouping
+  Time order_after{};            // a server has just said no
   Seconds most_useful_room = std::numeric_limits<Seconds>::infinity();
   Seconds longest_hold = 0;
   Seconds most_hold = 0;  // until `shed_until`, as the buffer has overflowed

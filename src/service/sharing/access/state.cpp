@@ -392,7 +392,8 @@ void AccessPolicy::State::tidy_up(Film& film, Time now) {
 bool AccessPolicy::State::puts_off_regrouping(Time now) const {
   if (!work_.is_rushed(now)) return false;
   const capacity::Budget& budget = plant_.budget();
-  const bool is_tight = budget.free_for(Priority::kFailover) < budget.pool() || servers_.spare() < kOneStream;
+  const bool is_tight =
+      budget.free_for(Priority::kFailover) < budget.pool() || servers_.spare() < kOneStream;
   return !is_tight || requests_.waiting() == 0;
 }
 
@@ -485,7 +486,8 @@ void AccessPolicy::State::advance(Time now) {
 }
 
 Time AccessPolicy::State::deadline() const {
-  const Time busy = std::min({agenda_.next(), guests_.deadline(), requests_.deadline(), price_.deadline()});
+  const Time busy =
+      std::min({agenda_.next(), guests_.deadline(), requests_.deadline(), price_.deadline()});
   return std::min(plant_.hub().deadline(), films_.empty() ? kNever : busy);
 }
 
