@@ -250,6 +250,7 @@ bool may_have_come_early(const Film& film, const Submission& submission) {
                                      std::ranges::none_of(old_ids, is_called_so) &&
                                      film.identity.version > film.current.version;
   return was_taken_for_another && submission.guide.is_sidecar_seen_by(film) &&
+         !submission.guide.sidecar()->name.empty() &&
          (!is_called_so(film.name.value) || !film.own_labels.value.empty());
 }
 
