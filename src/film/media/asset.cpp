@@ -1,6 +1,9 @@
 #include "film/media/asset.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // the same sums with the processor's widest vectors, at twice the speed
+#endif
 
 #include <algorithm>
 #include <boost/endian/arithmetic.hpp>

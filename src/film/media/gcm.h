@@ -14,10 +14,15 @@ class Gcm {
  public:
   using Tag = std::array<std::uint8_t, 16>;
 
+  enum class Direction : std::uint8_t { kDecrypt = 0, kEncrypt = 1 };
+
   virtual ~Gcm() = default;
-  virtual Tag encrypt(const Key& key, ByteView label, ByteView plaintext, std::uint8_t* out) = 0;
-  // In place. False if the tag does not match, and then `text` means nothing.
-  virtual bool decrypt(const Key& key, ByteView label, std::span<std::uint8_t> text, Tag tag) = 0;
+  virtual void begin(Direction direction, const Key& key, ByteView label) = 0;
+  // The text may come in pieces of any length.
+  virtual void transform(ByteView in, std::uint8_t* out) = 0;
+  virtual Tag end_encrypting() = 0;
+  // False if the tag does not match, and then the plaintext means nothing.
+  virtual bool end_decrypting(Tag tag) = 0;
 };
 
 // OpenSSL's, for any processor.

@@ -13,29 +13,26 @@ class PortableGcm final : public Gcm {
            "OpenSSL has AES-256-GCM");
   }
 
-  Tag encrypt(const Key& key, ByteView label, ByteView plaintext, std::uint8_t* out) override {
-    transform(Direction::kEncrypt, key, label, plaintext, out);
+  void begin(Direction direction, const Key& key, ByteView label) override {
+    ensure(EVP_CipherInit_ex2(context_.get(), nullptr, key.data(), label.data(), raw(direction),
+                              nullptr) == 1,
+           "the cipher takes its key");
+    transform(label, nullptr);
+  }
+
+  void transform(ByteView in, std::uint8_t* out) override {
+    ensure(update(in, out), "the cipher takes its input");
+  }
+
+  Tag end_encrypting() override {
     Tag tag;
     ensure(finish() && control(EVP_CTRL_GCM_GET_TAG, tag), "the cipher gives its tag");
     return tag;
   }
 
-  bool decrypt(const Key& key, ByteView label, std::span<std::uint8_t> text, Tag tag) override {
-    transform(Direction::kDecrypt, key, label, text, text.data());
-    return control(EVP_CTRL_GCM_SET_TAG, tag) && finish();
-  }
+  bool end_decrypting(Tag tag) override { return control(EVP_CTRL_GCM_SET_TAG, tag) && finish(); }
 
  private:
-  enum class Direction { kDecrypt = 0, kEncrypt = 1 };
-
-  void transform(Direction direction, const Key& key, ByteView label, ByteView in,
-                 std::uint8_t* out) {
-    ensure(EVP_CipherInit_ex2(context_.get(), nullptr, key.data(), label.data(), raw(direction),
-                              nullptr) == 1,
-           "the cipher takes its key");
-    ensure(update(label, nullptr) && update(in, out), "the cipher takes its input");
-  }
-
   bool update(ByteView in, std::uint8_t* out) {
     int written = 0;
     return EVP_CipherUpdate(context_.get(), out, &written, in.data(),

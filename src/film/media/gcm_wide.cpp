@@ -18,27 +18,33 @@ class WideGcm final : public Gcm {
     ensure(library_->imb_errno == 0, "the cipher library starts");
   }
 
-  Tag encrypt(const Key& key, ByteView label, ByteView plaintext, std::uint8_t* out) override {
-    return transform(library_->gcm256_enc, key, label, plaintext, out);
+  void begin(Direction direction, const Key& key, ByteView label) override {
+    library_->gcm256_pre(key.data(), &keys_);
+    library_->gcm256_init(&keys_, &context_, label.data(), label.data(), label.size());
+    update_ = direction == Direction::kEncrypt ? library_->gcm256_enc_update
+                                               : library_->gcm256_dec_update;
   }
 
-  bool decrypt(const Key& key, ByteView label, std::span<std::uint8_t> text, Tag tag) override {
-    const Tag found = transform(library_->gcm256_dec, key, label, text, text.data());
+  void transform(ByteView in, std::uint8_t* out) override {
+    update_(&keys_, &context_, out, in.data(), in.size());
+  }
+
+  Tag end_encrypting() override {
+    Tag tag{};
+    library_->gcm256_enc_finalize(&keys_, &context_, tag.data(), tag.size());
+    return tag;
+  }
+
+  bool end_decrypting(Tag tag) override {
+    Tag found{};
+    library_->gcm256_dec_finalize(&keys_, &context_, found.data(), found.size());
     return CRYPTO_memcmp(found.data(), tag.data(), tag.size()) == 0;
   }
 
  private:
-  Tag transform(aes_gcm_enc_dec_t way, const Key& key, ByteView label, ByteView in,
-                std::uint8_t* out) {
-    library_->gcm256_pre(key.data(), &keys_);
-    gcm_context_data context;
-    Tag tag{};
-    way(&keys_, &context, out, in.data(), in.size(), label.data(), label.data(), label.size(),
-        tag.data(), tag.size());
-    return tag;
-  }
-
   alignas(64) gcm_key_data keys_;
+  gcm_context_data context_;
+  aes_gcm_enc_dec_update_t update_ = nullptr;
   std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> library_{alloc_mb_mgr(0), free_mb_mgr};
 };
 

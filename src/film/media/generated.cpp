@@ -1,12 +1,11 @@
 #include "film/media/generated.h"
 
 #include <algorithm>
-#include <cstring>
-#include <utility>
 
 #include "base/core/error.h"
 #include "base/core/random.h"
 #include "film/media/frames.h"
+#include "film/media/pattern.h"
 #include "film/media/seal.h"
 
 namespace kvod::media {
@@ -15,63 +14,11 @@ namespace {
 constexpr int kFramesPerBlock = 12;
 constexpr std::size_t kKeyFrameShares = 5;
 constexpr std::size_t kShares = kKeyFrameShares + kFramesPerBlock - 1;
-constexpr std::size_t kLeastFrameBytes = 8;  // enough to tell it from every other frame
+constexpr std::size_t kLeastFrameBytes = 8;    // enough to tell it from every other frame
+constexpr std::size_t kPieceBytes = 16 << 10;  // is still in the nearest cache when it is sealed
 constexpr int kMostTitles = 1'000'000;
 constexpr int kMostFps = 1000;
 constexpr Seconds kLongest = 7 * 24 * 3600;
-
-// A frame is a run of 64-bit counters that start from its title and index, so that a byte from any
-// other frame or offset is wrong. They advance a cache line at a time, in sums that do not wait for
-// each other.
-class Pattern {
- public:
-  Pattern(TitleId title, FrameIndex frame) {
-    const Words words{mix(raw(title) + frame), mix(raw(title) + ~frame)};
-    first_ = {words, words + kStep, words + 2 * kStep, words + 3 * kStep};
-  }
-
-  void fill(std::span<std::uint8_t> out) const {
-    const Line last = walk(out.size(), [to = out.data()](std::size_t at, Words words) {
-      std::memcpy(to + at, &words, sizeof words);
-    });
-    const std::span rest = out.last(out.size() % sizeof last);
-    std::memcpy(rest.data(), &last, rest.size());
-  }
-
-  bool matches(ByteView in) const {
-    Words difference{};
-    const Line last = walk(in.size(), [&](std::size_t at, Words words) {
-      Words found;
-      std::memcpy(&found, in.data() + at, sizeof found);
-      difference |= found ^ words;
-    });
-    const ByteView rest = in.last(in.size() % sizeof last);
-    return (difference[0] | difference[1]) == 0 &&
-           std::memcmp(rest.data(), &last, rest.size()) == 0;
-  }
-
- private:
-  using Words [[gnu::vector_size(16)]] = std::uint64_t;
-  struct Line {
-    Words a, b, c, d;
-  };
-  static constexpr std::uint64_t kStep = 0x9E3779B97F4A7C15;
-
-  // Visits the words of every whole line in so many bytes, and returns the line that follows.
-  template <typename Visit>
-  Line walk(std::size_t bytes, Visit visit) const {
-    auto [a, b, c, d] = first_;
-    for (std::size_t at = 0; at + sizeof(Line) <= bytes; at += sizeof(Line)) {
-      visit(at, std::exchange(a, a + 4 * kStep));
-      visit(at + sizeof a, std::exchange(b, b + 4 * kStep));
-      visit(at + 2 * sizeof a, std::exchange(c, c + 4 * kStep));
-      visit(at + 3 * sizeof a, std::exchange(d, d + 4 * kStep));
-    }
-    return {a, b, c, d};
-  }
-
-  Line first_;
-};
 
 // The payload of the play track up to a block. Rounding here, not for each block, keeps it exact.
 std::size_t bytes_before(const CatalogSpec& spec, std::int64_t block) {
@@ -137,18 +84,19 @@ wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
   std::array<std::size_t, kFramesPerBlock> sizes{};
   for (FrameIndex i = 0; i < count; ++i) sizes[i] = frame_bytes(first + i);
   const auto frames = std::span(sizes).first(count);
-  // This stays in the cache, and the cipher hides the wait for the block's own memory.
-  thread_local Bytes scratch;
-  const std::size_t bytes = Frames::plaintext_bytes(frames);
-  scratch.resize(std::max(scratch.size(), bytes));
-  const std::span plaintext(scratch.data(), bytes);
-  Frames::lay_out(frames, plaintext);
-  std::span out = plaintext.subspan(Frames::table_bytes(count));
+  Sealer sealer(title->key, name, Frames::plaintext_bytes(frames));
+  alignas(Pattern::kLineBytes) std::array<std::uint8_t, kPieceBytes> piece;
+  Frames::lay_out(frames, piece);
+  sealer.add(std::span(piece).first(Frames::table_bytes(count)));
   for (FrameIndex i = 0; i < count; ++i) {
-    Pattern(name.title, first + i).fill(out.first(sizes[i]));
-    out = out.subspan(sizes[i]);
+    Pattern pattern(name.title, first + i);
+    for (std::size_t at = 0; at < sizes[i]; at += piece.size()) {
+      const std::span part = std::span(piece).first(std::min(piece.size(), sizes[i] - at));
+      pattern.fill_next(part);
+      sealer.add(part);
+    }
   }
-  return seal(title->key, name, plaintext);
+  return std::move(sealer).finish();
 }
 
 bool GeneratedCatalog::verify_frame(TitleId title, FrameIndex frame, ByteView bytes) const {

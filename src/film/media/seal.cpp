@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
-#include <cstring>
 
 #include "base/core/error.h"
+#include "base/core/prefetch.h"
 #include "film/media/gcm.h"
 
 namespace kvod::media {
@@ -27,25 +27,61 @@ std::array<std::uint8_t, 13> label_of(wire::BlockName name) {
   return label;
 }
 
+// A block is seldom in the cache. Asking for a packet a little before its turn lets the cipher hide
+// the wait for memory.
+void prefetch_beyond(const wire::Block& block, std::size_t slot) {
+  constexpr std::size_t kAhead = 3;
+  if (slot + kAhead >= block.count()) return;
+  const ByteView datagram = block.datagram(slot + kAhead);
+  prefetch(datagram.data(), datagram.size());
+}
+
 }  // namespace
 
-// Seals at the front of the block, then moves the packets apart, last first, while it is in cache.
 wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext) {
-  const std::size_t bytes = plaintext.size();
-  ensure(bytes <= kMaxPlaintextBytes, "a block fits the wire");
-  const wire::Shape shape{static_cast<std::uint32_t>(bytes + wire::kTagBytes)};
-  auto block = std::make_shared<wire::Block>(wire::Block::Blank(), name, shape);
-  const std::size_t payload = shape.payload();
-  const std::span<std::uint8_t> sealed = block->datagrams().first(block->count() * payload);
+  Sealer sealer(key, name, plaintext.size());
+  sealer.add(plaintext);
+  return std::move(sealer).finish();
+}
 
-  const Gcm::Tag tag = cipher().encrypt(key, label_of(name), plaintext, sealed.data());
-  std::ranges::copy(tag, &sealed[bytes]);
-  std::ranges::fill(sealed.subspan(shape.bytes), 0);
-  for (std::size_t slot = block->count(); slot-- > 0;) {
-    std::memmove(block->payload(slot).data(), &sealed[slot * payload], payload);
-    block->write_header(slot);
+Sealer::Sealer(const Key& key, wire::BlockName name, std::size_t plaintext_bytes)
+    : plaintext_left_(plaintext_bytes) {
+  ensure(plaintext_bytes <= kMaxPlaintextBytes, "a block fits the wire");
+  const wire::Shape shape{static_cast<std::uint32_t>(plaintext_bytes + wire::kTagBytes)};
+  block_ = std::make_shared<wire::Block>(wire::Block::Blank(), name, shape);
+  cipher().begin(Gcm::Direction::kEncrypt, key, label_of(name));
+}
+
+void Sealer::add(ByteView plaintext) {
+  ensure(plaintext.size() <= plaintext_left_, "a plaintext is no longer than was said");
+  plaintext_left_ -= plaintext.size();
+  Gcm& gcm = cipher();
+  while (!plaintext.empty()) {
+    const std::span room = take_room(plaintext.size());
+    gcm.transform(plaintext.first(room.size()), room.data());
+    plaintext = plaintext.subspan(room.size());
   }
-  return block;
+}
+
+wire::BlockRef Sealer::finish() && {
+  ensure(plaintext_left_ == 0, "a plaintext is as long as was said");
+  for (const std::uint8_t byte : cipher().end_encrypting()) take_room(1).front() = byte;
+  while (!room_.empty() || next_slot_ < block_->count()) {
+    std::ranges::fill(take_room(wire::kMaxPayload), 0);
+  }
+  return std::move(block_);
+}
+
+// The next bytes of the payloads, within one packet.
+std::span<std::uint8_t> Sealer::take_room(std::size_t most) {
+  if (room_.empty()) {
+    prefetch_beyond(*block_, next_slot_);
+    block_->write_header(next_slot_);
+    room_ = block_->payload(next_slot_++);
+  }
+  const std::span taken = room_.first(std::min(most, room_.size()));
+  room_ = room_.subspan(taken.size());
+  return taken;
 }
 
 bool unseal(const Key& key, const wire::Block& block, Bytes& plaintext) {
@@ -54,14 +90,19 @@ bool unseal(const Key& key, const wire::Block& block, Bytes& plaintext) {
     return false;
   }
   const std::size_t payload = shape.payload();
-  plaintext.resize(block.count() * payload);
-  for (std::size_t slot = 0; slot < block.count(); ++slot) {
-    std::copy_n(block.payload(slot).begin(), payload, &plaintext[slot * payload]);
+  const std::size_t bytes = shape.bytes - wire::kTagBytes;
+  plaintext.resize(bytes);
+  Gcm& gcm = cipher();
+  gcm.begin(Gcm::Direction::kDecrypt, key, label_of(block.name()));
+  for (std::size_t slot = 0, at = 0; at < bytes; ++slot, at += payload) {
+    prefetch_beyond(block, slot);
+    gcm.transform(block.payload(slot).first(std::min(payload, bytes - at)), &plaintext[at]);
   }
   Gcm::Tag tag;
-  std::copy_n(&plaintext[shape.bytes - tag.size()], tag.size(), tag.begin());
-  plaintext.resize(shape.bytes - tag.size());
-  return cipher().decrypt(key, label_of(block.name()), plaintext, tag);
+  for (std::size_t i = 0; i < tag.size(); ++i) {
+    tag[i] = block.payload((bytes + i) / payload)[(bytes + i) % payload];
+  }
+  return gcm.end_decrypting(tag);
 }
 
 }  // namespace kvod::media

@@ -11,6 +11,23 @@ inline constexpr std::size_t kMaxPlaintextBytes = wire::kMaxBlockBytes - wire::k
 // A key must never seal two different plaintexts under one name.
 wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext);
 
+// The same for a plaintext that comes in pieces. A thread may not seal or open another meanwhile.
+class Sealer {
+ public:
+  Sealer(const Key& key, wire::BlockName name, std::size_t plaintext_bytes);
+
+  void add(ByteView plaintext);
+  wire::BlockRef finish() &&;
+
+ private:
+  std::span<std::uint8_t> take_room(std::size_t most);
+
+  std::shared_ptr<wire::Block> block_;
+  std::size_t plaintext_left_;
+  std::size_t next_slot_ = 0;
+  std::span<std::uint8_t> room_;  // what is left of the packet before that
+};
+
 // False if the block is not whole or not authentic. Reusing `plaintext` saves an allocation.
 [[nodiscard]] bool unseal(const Key& key, const wire::Block& block, Bytes& plaintext);
 

@@ -57,18 +57,28 @@ TEST(Gcm, BothCiphersAgree) {
   const Bytes label = counting(13);
   for (std::size_t size = 0; size < 400'000; size += 1 + size / 64) {
     const Bytes plaintext = counting(size);
-    Bytes text(size);
-    Bytes same(size);
-    Gcm::Tag tag = portable->encrypt(kKey, label, plaintext, text.data());
-    ASSERT_EQ(wide->encrypt(kKey, label, plaintext, same.data()), tag) << size;
-    ASSERT_EQ(same, text);
+    // One takes the text whole, and the other in pieces.
+    const auto transform = [&](Gcm& gcm, Gcm::Direction direction, ByteView in) {
+      Bytes out(size);
+      const std::size_t piece = &gcm == portable.get() ? size : 1 + size % wire::kMaxPayload;
+      gcm.begin(direction, kKey, label);
+      for (std::size_t at = 0; at < size; at += piece) {
+        gcm.transform(in.subspan(at, std::min(piece, size - at)), &out[at]);
+      }
+      return out;
+    };
+    const Bytes text = transform(*portable, Gcm::Direction::kEncrypt, plaintext);
+    Gcm::Tag tag = portable->end_encrypting();
+    ASSERT_EQ(transform(*wide, Gcm::Direction::kEncrypt, plaintext), text) << size;
+    ASSERT_EQ(wide->end_encrypting(), tag) << size;
     for (Gcm* gcm : {portable.get(), wide.get()}) {
-      ASSERT_TRUE(gcm->decrypt(kKey, label, same = text, tag));
-      ASSERT_EQ(same, plaintext);
+      ASSERT_EQ(transform(*gcm, Gcm::Direction::kDecrypt, text), plaintext);
+      ASSERT_TRUE(gcm->end_decrypting(tag));
     }
     tag[size % tag.size()] ^= 1;
     for (Gcm* gcm : {portable.get(), wide.get()}) {
-      ASSERT_FALSE(gcm->decrypt(kKey, label, same = text, tag));
+      transform(*gcm, Gcm::Direction::kDecrypt, text);
+      ASSERT_FALSE(gcm->end_decrypting(tag));
     }
   }
 }
