@@ -96,10 +96,13 @@ class Run {
 // Where film comes too fast to wait for page faults, and this machine has the memory to spare.
 bool should_reserve(const Scenario& scenario, const cluster::Budgets& budgets) {
   constexpr double kFastKbps = 4e6;
+  constexpr Seconds kServersPool = 2.2;  // for each of its streams
   const int nodes = scenario.cluster.access_nodes;
+  const double pools = scenario.cluster.servers * kServersPool *
+                       bytes_per_s(budgets.kbps_of(cluster::Role::kServer));
   const std::size_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   return scenario.viewers() * budgets.bitrate_kbps / nodes > kFastKbps &&
-         nodes * budgets.synch_buffer_bytes() < memory / 2;
+         nodes * budgets.synch_buffer_bytes() + pools < 0.7 * memory;
 }
 
 bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,

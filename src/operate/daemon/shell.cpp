@@ -45,7 +45,7 @@ std::unique_ptr<io::BlockPool> make_pool(const cluster::Cluster& cluster,
     const double kbps = budgets.kbps_of(Role::kServer);
     if (kbps < kKbpsWorthAWorker) return nullptr;
     const auto film = static_cast<std::size_t>(kReadAhead * bytes_per_s(kbps));
-    return std::make_unique<io::BlockPool>(with_overhead(film), false);
+    return std::make_unique<io::BlockPool>(with_overhead(film), cluster.reserve_buffer);
   }
   if (!cluster.reserve_buffer && budgets.synch_buffer_bytes() <= kMostOnTheHeap) return nullptr;
   if (node.flash) budgets.synch_buffer_s += kReadAhead * budgets.access_streams;

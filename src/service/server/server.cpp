@@ -21,6 +21,8 @@ using transport::Links;
 
 constexpr Duration kBeat = std::chrono::milliseconds(50);
 constexpr Duration kReviewEvery = std::chrono::seconds(1);
+// Titles in use whose presence is checked at each beat. All of them took a twelfth of a server.
+constexpr std::size_t kChecked = 32;
 
 transport::Hop core_of(const Config& config) {
   return {transport::Hop::Kind::kCore, config.streams, config.bitrate_kbps, config.groups};
@@ -204,16 +206,25 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     withdraw_titles();
   }
 
+  // Goes on round the titles from where it left off. Those that are lost do not count against the
+  // beat's share, so a drain or a dead disk is told at once.
   void withdraw_titles() {
-    std::erase_if(customers_, [this](const auto& entry) {
-      const auto& [title, nodes] = entry;
-      if (held(title) != nullptr) return false;
+    auto entry = customers_.lower_bound(check_from_);
+    for (std::size_t left = customers_.size(), sound = 0; left > 0 && sound < kChecked; --left) {
+      if (entry == customers_.end()) entry = customers_.begin();
+      const auto& [title, nodes] = *entry;
+      if (held(title) != nullptr) {
+        ++sound;
+        ++entry;
+        continue;
+      }
       ++counters_["title_withdrawn"];
       wire::link::Message message;
       message.set_avoid_title(raw(title));
       for (const Links::PeerId node : nodes) links_.send(node, message);
-      return true;
-    });
+      entry = customers_.erase(entry);
+    }
+    check_from_ = entry == customers_.end() ? TitleId{} : entry->first;
   }
 
   void review_losses(Time now) {
@@ -240,6 +251,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   std::set<Links::PeerId> nodes_;  // that are up
   // The nodes that must be told if a title can no longer be sent.
   std::map<TitleId, std::set<Links::PeerId>> customers_;
+  TitleId check_from_{};
   std::optional<Time> starts_at_;  // until then it answers no node
   bool draining_ = false;
   Time beat_at_{};
