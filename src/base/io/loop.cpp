@@ -9,6 +9,8 @@
 #include <thread>
 #include <utility>
 
+#include "base/core/prefetch.h"
+
 namespace kvod::io {
 namespace {
 
@@ -141,13 +143,24 @@ void Loop::run_timers() {
   for (std::size_t left = 2 * timers_.size(); left > 0 && next_timer() <= polled_at_; --left) {
     Timer* timer = timers_.front().timer;
     timer->set(kNever);
+    if (!timers_.empty()) prefetch(timers_.front().timer, sizeof(Timer));
     timer->task_(now());
   }
 }
 
 void Loop::place(Entry entry, std::size_t index) {
   timers_[index] = entry;
-  entry.timer->index_ = index;
+  places_[entry.number] = index;
+}
+
+std::uint32_t Loop::take_number() {
+  if (free_numbers_.empty()) {
+    places_.emplace_back();
+    return places_.size() - 1;
+  }
+  const std::uint32_t number = free_numbers_.back();
+  free_numbers_.pop_back();
+  return number;
 }
 
 void Loop::sift(std::size_t index) {
@@ -174,16 +187,18 @@ void Timer::set(Time when) {
   const Time before = std::exchange(when_, when);
   if (when == before || (when > before && when != kNever)) return;
   std::vector<Loop::Entry>& heap = loop_.timers_;
+  const std::size_t index = before == kNever ? heap.size() : loop_.places_[number_];
   if (before == kNever) {
-    index_ = heap.size();
-    heap.push_back({when, this});
+    number_ = loop_.take_number();
+    heap.push_back({when, this, number_});
   } else if (when == kNever) {
-    loop_.place(heap.back(), index_);
+    loop_.free_numbers_.push_back(number_);
+    loop_.place(heap.back(), index);
     heap.pop_back();
   } else {
-    heap[index_].when = std::min(heap[index_].when, when);
+    heap[index].when = std::min(heap[index].when, when);
   }
-  if (index_ < heap.size()) loop_.sift(index_);
+  if (index < heap.size()) loop_.sift(index);
 }
 
 void Timer::follow(std::function<Time()> deadline) {

@@ -48,6 +48,7 @@ class Loop {
   struct Entry {
     Time when;
     Timer* timer;
+    std::uint32_t number;
   };
 
   void turn();
@@ -56,6 +57,7 @@ class Loop {
   void run_posted();
   void run_timers();
   void place(Entry entry, std::size_t index);
+  std::uint32_t take_number();
   void sift(std::size_t index);
 
   Duration nap_;
@@ -67,8 +69,12 @@ class Loop {
   Duration rest_of_turn_{};  // what the urgent watches and the timers last took
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
-  std::vector<Task> posted_;     // under mutex_
-  std::vector<Entry> timers_;    // a binary heap, soonest first
+  std::vector<Task> posted_;   // under mutex_
+  std::vector<Entry> timers_;  // a binary heap, soonest first
+  // Where each timer is in the heap, by its number. Kept in the timers, every step of a sift would
+  // miss the cache.
+  std::vector<std::uint32_t> places_;
+  std::vector<std::uint32_t> free_numbers_;
   std::vector<Watch*> watches_;  // by descriptor
   std::vector<Watch*> urgent_;
   std::vector<Timer*> polled_;
@@ -94,7 +100,7 @@ class Timer {
   Task task_;
   std::function<Time()> deadline_;
   Time when_ = kNever;
-  std::size_t index_ = 0;  // in the loop's heap, unless `when_` is kNever
+  std::uint32_t number_ = 0;  // among those in the loop's heap, unless `when_` is kNever
 };
 
 // Calls `task` while `fd` is readable, and now and then when it is not. It must go before `fd` is

@@ -27,6 +27,10 @@ void Port::refresh() {
   state_->refresh();
 }
 
+void Port::prefetch_by(std::function<void(Footprint&, Footprint&)> outline) {
+  state_->outline = std::move(outline);
+}
+
 void Port::share_film() { state_->shares_film = true; }
 
 void Port::listen_through(wire::Inlet& inlet) { state_->inlet = &inlet; }
@@ -70,11 +74,27 @@ Port::State::State(Udp::State& udp, Address address)
 }
 
 void Port::State::wake(Time now) {
+  prefetch(now);
   const bool had_news = !repeats_.empty() || arriving_.next() <= now;
   deliver_due(now);
   hand_over_repeats(now);
   if (!had_news || endpoint->deadline() <= now) endpoint->advance(now);
   refresh();
+  if (outline) retrace();
+}
+
+void Port::State::prefetch(Time now) const {
+  if (now == called) return;
+  endpoint_footprint.prefetch();
+  if (!repeats_.empty()) inlet_footprint.prefetch();
+}
+
+void Port::State::retrace() {
+  inlet_footprint.clear();
+  endpoint_footprint.clear();
+  inlet_footprint.add(*this);
+  endpoint_footprint.add(*this);
+  outline(inlet_footprint, endpoint_footprint);
 }
 
 void Port::State::refresh() {
@@ -143,6 +163,7 @@ void Port::State::enter(wire::Inlet::Offer offer, Delivery delivery) {
 }
 
 void Port::State::deliver(Time now, const Delivery& delivery) {
+  prefetch(now);
   hand_over_repeats(now);
   // One that came after the turn began was offered as of then.
   const Time stamp = delivery.parcel ? delivery.parcel->arrived().value_or(Time{}) : Time{};

@@ -74,6 +74,7 @@ void Udp::State::send(SendSockets& sockets, Address to, ByteView datagram) {
 }
 
 void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
+  port.inlet_footprint.prefetch();
   if (receiver.read(socket, parcels_) == Receiver::Read::kSkipped && port.endpoint != nullptr) {
     port.endpoint->overwhelmed(now);
   }

@@ -12,6 +12,10 @@
 #include "protocol/wire/inlet.h"
 #include "protocol/wire/network.h"
 
+namespace kvod {
+class Footprint;
+}
+
 namespace kvod::io {
 
 class BlockPool;
@@ -104,6 +108,9 @@ class Port final : public wire::Network {
   // with that of the last `refresh` if that is later. For a second after a `refresh`, none waits.
   void drive_among_many(wire::Endpoint& endpoint);
   void refresh();
+  // Among many: `outline` is called now and then, to add what the inlet and the endpoint use most.
+  // The port prefetches that before it calls them.
+  void prefetch_by(std::function<void(Footprint& inlet, Footprint& endpoint)> outline);
   // For endpoints that keep their film in one place. Of those in a group, only the one that has
   // been there longest is given its film. Call it before any join.
   void share_film();

@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "base/core/footprint.h"
 #include "base/io/interfaces.h"
 #include "base/io/joiner.h"
 #include "base/io/receive_workers.h"
@@ -82,6 +83,9 @@ class Port::State {
   void deliver_due(Time now) { arriving_.release_due(now); }
   void refresh();
 
+  Footprint inlet_footprint;
+  Footprint endpoint_footprint;
+  std::function<void(Footprint&, Footprint&)> outline;
   Udp::State& udp;
   wire::Inlet* inlet = nullptr;
   const Lanes lanes;
@@ -113,6 +117,8 @@ class Port::State {
   static constexpr std::size_t kMostRepeats = 10;
 
   void wake(Time now);
+  void prefetch(Time now) const;
+  void retrace();
   void hand_over_repeats(Time now);
   wire::Arrivals admit(const wire::Inlet::Offer& offer);
   void enter(wire::Inlet::Offer offer, Delivery delivery);

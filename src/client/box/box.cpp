@@ -5,6 +5,7 @@
 #include <list>
 
 #include "base/core/error.h"
+#include "base/core/footprint.h"
 #include "client/box/listing.h"
 #include "client/box/playback.h"
 
@@ -368,6 +369,12 @@ Counters Box::counters() const {
   Counters counters = impl_->counters();
   counters.malformed += impl_->rejected();
   return counters;
+}
+
+void Box::outline(Footprint& footprint) const {
+  footprint.add(*impl_);
+  footprint.add_all(impl_->hub().nodes());
+  if (impl_->playback()) impl_->playback()->outline(footprint);
 }
 
 void Box::receive(Time now, Address from, ByteView datagram) {

@@ -10,6 +10,10 @@
 #include "client/box/observer.h"
 #include "protocol/wire/network.h"
 
+namespace kvod {
+class Footprint;
+}
+
 namespace kvod::box {
 
 inline constexpr int kMinScanSpeed = 2;
@@ -165,6 +169,9 @@ class Box final : public wire::Endpoint {
   Counters counters() const;
   // Home first, as the nodes last told it: worth storing, as Options::access_nodes after a reboot.
   std::vector<Address> access_nodes() const;
+
+  // For an owner of thousands: adds the memory that most calls use.
+  void outline(Footprint& footprint) const;
 
   void receive(Time now, Address from, ByteView datagram) override;
   void receive_packets(Time now, Address from, const wire::Packets& packets) override;

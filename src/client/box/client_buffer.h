@@ -70,6 +70,10 @@ class ClientBuffer {
   // as far as that leaves room for a lead: the node then need not send it twice.
   void keep_ahead_of(BlockIndex from);
 
+  // The slots that steady play uses.
+  std::span<const Slot> newest() const {
+    return std::span(slots_).last(std::min<std::size_t>(slots_.size(), lead_));
+  }
   Seconds peak() const { return peak_; }
 
  private:

@@ -49,6 +49,7 @@ class Intake final : private transport::Reassembler::Owner {
   bool living_on_repairs() const { return fetched_in_a_row_ >= 2; }
   void count_afresh() { fetched_in_a_row_ = 0; }
 
+  const Needs& needs() const { return needs_; }
   const Outlook& outlook() const { return outlook_; }
   const transport::ReassemblyCounters& counters() const { return reassembler_.counters(); }
 

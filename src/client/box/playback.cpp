@@ -1,5 +1,6 @@
 #include "client/box/playback.h"
 
+#include "base/core/footprint.h"
 #include "film/media/seal.h"
 
 namespace kvod::box {
@@ -216,6 +217,12 @@ void Playback::end() {
   waiting_.clear();
   stage_ = Stage::kOver;
   give_up_at_ = kNever;
+}
+
+void Playback::outline(Footprint& footprint) const {
+  if (roaming_) footprint.add(roaming_->current());
+  footprint.add_all(buffer_.newest());
+  footprint.add_all(intake_.needs());
 }
 
 void Playback::receive(Time now, Address from, const wire::Beacon& beacon) {

@@ -60,6 +60,8 @@ class Playback {
   // For a box that is about to destroy this, and goes on with the saves.
   Saver take_saver() { return std::move(saver_); }
 
+  void outline(Footprint& footprint) const;
+
   void receive(Time now, Address from, const wire::Packets& packets);
   void receive(Time now, Address from, const wire::ToBox& message);
   void receive(Time now, Address from, const wire::Beacon& beacon);

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/io/huge_heap.h"
 #include "base/io/udp.h"
 #include "base/os/entropy.h"
 #include "lab/emulator/box_line.h"
@@ -25,6 +26,10 @@ using namespace std::chrono_literals;
 constexpr Duration kLagProbe = 20ms;
 constexpr double kNotableLagMs = 30;
 constexpr std::size_t kMostNeighbors = 150;
+// So many boxes outgrow the caches, and would wake their host in every millisecond. Huge pages and
+// a longer nap each save about a tenth of their cost: see journal/cheaper-boxes.md.
+constexpr std::size_t kCrowd = 200;
+constexpr Duration kCrowdsNap = 2ms;
 
 Seconds cpu_time() { return static_cast<Seconds>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -35,6 +40,11 @@ struct SeatedBox {
              line_from_box(stage.audience, seat)),
         viewer(stage, seat, line, line.inbound()) {
     port.drive_among_many(viewer);
+    port.prefetch_by([this](Footprint& inlet, Footprint& endpoint) {
+      inlet.add(line);
+      line.inbound().outline(inlet);
+      viewer.outline(endpoint);
+    });
   }
 
   io::Port port;
@@ -44,7 +54,8 @@ struct SeatedBox {
 
 class Host {
  public:
-  Host(const BoxHost& options, const Audience& audience, const cluster::Cluster& cluster)
+  Host(const BoxHost& options, const std::vector<SeatIndex>& seats, Duration nap,
+       const Audience& audience, const cluster::Cluster& cluster)
       : options_(options),
         films_(audience.scenario().catalog),
         history_(options.out, options.slice.name()),
@@ -57,7 +68,7 @@ class Host {
                .entropy = os::fresh_seed(),
                .verified_share = options.verified_share},
         end_(stage_.origin + to_duration(audience.scenario().duration)),
-        loop_(cluster.nap()) {
+        loop_(nap) {
     for (const cluster::Node& node : cluster.all(cluster::Role::kAccess)) {
       stage_.access_nodes.push_back(node.address);
     }
@@ -68,7 +79,7 @@ class Host {
                                        .join_worker = true,
                                        .relays = cluster.relays(),
                                        .own_ip = ip});
-    for (const SeatIndex seat : options.slice.seats(audience)) {
+    for (const SeatIndex seat : seats) {
       boxes_.emplace_back(*udp_, ip, stage_, seat);
     }
   }
@@ -162,7 +173,13 @@ HostProgress HostProgress::from_json(const nlohmann::json& json) { return json; 
 
 bool host_boxes(const BoxHost& host, const Audience& audience, const cluster::Cluster& cluster) {
   io::raise_file_limit();
-  return Host(host, audience, cluster).run();
+  const std::vector<SeatIndex> seats = host.slice.seats(audience);
+  Duration nap = cluster.nap();
+  if (seats.size() >= kCrowd) {
+    io::use_huge_pages_for_heap();
+    nap = std::max(nap, kCrowdsNap);
+  }
+  return Host(host, seats, nap, audience, cluster).run();
 }
 
 }  // namespace kvod::lab

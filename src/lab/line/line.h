@@ -63,6 +63,9 @@ class Line {
   // For a group that has been left: it takes its room in the queue, and nothing more.
   Batch occupy(const Batch& batch);
 
+  void outline(Footprint& footprint) const {
+    if (queue_) queue_->outline(footprint);
+  }
   const Impairment& impairment() const { return impairment_; }
   // The packets that the queue has had no room for since the last call.
   std::uint64_t take_overruns() { return std::exchange(overruns_, 0); }

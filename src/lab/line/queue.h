@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/core/footprint.h"
 #include "base/core/time.h"
 #include "protocol/wire/inlet.h"
 #include "protocol/wire/packet.h"
@@ -42,6 +43,8 @@ class Queue {
   // Those that fit, and when they leave. A busy host reads its sockets out of turn, so a batch may
   // be older than the last few dozen; it meets the queue as that was when it really came.
   Batch pass(Batch batch);
+
+  void outline(Footprint& footprint) const { footprint.add_all(recent_); }
 
  private:
   struct Taken {

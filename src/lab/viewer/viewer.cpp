@@ -118,6 +118,11 @@ class Viewer::State {
     return std::min({next_action(), next_misdeed(), rig_ ? rig_->box.deadline() : kNever});
   }
 
+  void outline(Footprint& footprint) const {
+    footprint.add(*this);
+    if (rig_) rig_->box.outline(footprint);
+  }
+
   void finish(Time now) {
     if (rig_) power_off(now, Reason::kRunOver);
     finished_ = true;
@@ -286,6 +291,10 @@ void Viewer::receive_packets(Time now, Address from, const wire::Packets& packet
 }
 void Viewer::advance(Time now) { state_->advance(now); }
 Time Viewer::deadline() const { return state_->deadline(); }
+void Viewer::outline(Footprint& footprint) const {
+  footprint.add(*this);
+  state_->outline(footprint);
+}
 void Viewer::finish(Time now) { state_->finish(now); }
 
 }  // namespace kvod::lab

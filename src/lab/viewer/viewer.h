@@ -5,6 +5,7 @@
 
 #include "base/core/address.h"
 #include "base/core/bytes.h"
+#include "base/core/footprint.h"
 #include "base/core/key_ring.h"
 #include "film/media/generated.h"
 #include "lab/audience/script.h"
@@ -44,6 +45,7 @@ class Viewer final : public wire::Endpoint {
   void receive_packets(Time now, Address from, const wire::Packets& packets) override;
   void advance(Time now) override;
   Time deadline() const override;
+  void outline(Footprint& footprint) const;
   // The run is over: closes the session in the history, and does nothing more.
   void finish(Time now);
 
