@@ -155,6 +155,7 @@ void Port::State::enter(wire::Inlet::Offer offer, Delivery delivery) {
        left -= offer.count, delivery.first += offer.count) {
     offer.count = std::min(wire::kMaxBatch, left);
     for (const wire::Arrival& arrival : admit(offer)) {
+      if (arrival.datagrams == 0) continue;
       delivery.datagrams = arrival.datagrams;
       delivery.arrived = arrival.at;
       arriving_.add(arrival.at, delivery);
@@ -181,14 +182,16 @@ void Port::State::deliver(Time now, const Delivery& delivery) {
 void Port::State::deliver_parcel(Time now, const Delivery& delivery) {
   const Parcel& parcel = *delivery.parcel;
   udp.delivery_arrived = parcel.arrived();
-  for (wire::Mask left = delivery.datagrams; left != 0;) {
-    const int slot = std::countr_zero(left);
-    const std::size_t index = delivery.first + slot;
-    const auto packets = wire::Packets::read(parcel.datagrams().subspan(index * parcel.stride()),
-                                             parcel.stride(), left >> slot);
-    packets ? endpoint->receive_packets(now, delivery.from, *packets)
-            : endpoint->receive(now, delivery.from, parcel.datagram(index));
-    left &= ~((packets ? packets->mask : 1) << slot);
+  if (const std::optional<wire::Packets>& all = parcel.packets()) {
+    const int lost = std::countr_zero(delivery.datagrams);
+    wire::Packets packets = *all;
+    packets.first.index += lost;
+    packets.start += lost * parcel.stride();
+    packets.mask = delivery.datagrams >> lost;
+    return endpoint->receive_packets(now, delivery.from, packets);
+  }
+  for (wire::Mask left = delivery.datagrams; left != 0; left &= left - 1) {
+    endpoint->receive(now, delivery.from, parcel.datagram(delivery.first + std::countr_zero(left)));
   }
 }
 

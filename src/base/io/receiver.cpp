@@ -81,6 +81,12 @@ void Parcel::release() {
   if (--holders_ == 0) home_.free_.push_back(this);
 }
 
+void Parcel::describe(const Receipt& receipt) {
+  receipt_ = receipt;
+  packets_ = wire::Packets::read(datagrams(), stride(), wire::all_of(wire::kMaxBatch));
+  if (packets_ && packets_->count() != count()) packets_.reset();
+}
+
 // Longer datagrams than ours are cut short, and then refused by whoever reads them.
 Receiver::Receiver(bool gro) : capacity_(gro ? 65'536 : 2'048) {}
 
@@ -126,8 +132,8 @@ ParcelRef Receiver::copy(Address from, ByteView datagram, std::optional<Time> ar
   ParcelRef parcel = free_.back();
   free_.pop_back();
   const std::size_t bytes = std::min(datagram.size(), capacity_);
-  parcel->receipt_ = {from, bytes, bytes, arrived};
   std::copy_n(datagram.data(), bytes, parcel->bytes_.get());
+  parcel->describe({from, bytes, bytes, arrived});
   return parcel;
 }
 
@@ -153,8 +159,8 @@ bool Receiver::read_once(Socket& socket, std::vector<ParcelRef>& parcels) {
     return false;
   }
   for (int i = 0; i < count; ++i) {
-    Receipt& receipt = parcels.emplace_back(free_.back())->receipt_;
-    receipt = receipt_of(messages[i].msg_hdr, messages[i].msg_len, socket);
+    const Receipt receipt = receipt_of(messages[i].msg_hdr, messages[i].msg_len, socket);
+    parcels.emplace_back(free_.back())->describe(receipt);
     datagrams_ += receipt.count();
     overflows_ += receipt.overflows;
     free_.pop_back();

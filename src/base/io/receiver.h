@@ -36,6 +36,9 @@ class Parcel {
   std::optional<Time> arrived() const { return receipt_.arrived; }
   std::size_t bytes() const { return receipt_.bytes; }
   std::size_t count() const { return receipt_.count(); }
+  // Empty unless it is all one run of a block's packets. Their headers were checked as it was read,
+  // while they were in the cache, and once for all the ports that hear it.
+  const std::optional<wire::Packets>& packets() const { return packets_; }
   std::size_t stride() const { return receipt_.stride; }
   ByteView datagrams() const { return {bytes_.get(), receipt_.bytes}; }
   ByteView datagram(std::size_t index) const {
@@ -48,11 +51,13 @@ class Parcel {
   friend void intrusive_ptr_add_ref(Parcel* parcel) { ++parcel->holders_; }
   friend void intrusive_ptr_release(Parcel* parcel) { parcel->release(); }
   void release();
+  void describe(const Receipt& receipt);
 
   Receiver& home_;
   std::unique_ptr<std::uint8_t[]> bytes_;
   std::size_t holders_ = 0;
   Receipt receipt_;
+  std::optional<wire::Packets> packets_;
 };
 
 using ParcelRef = boost::intrusive_ptr<Parcel>;
