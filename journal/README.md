@@ -44,6 +44,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 
 - [Fetch-on-miss, and how it buried a slow node](a-safety-net-that-pulled-the-node-under.md)
 - [A node that runs late](a-node-that-runs-late.md)
+- [Booking processor time](booking-processor-time.md)
 - [A late node does less](a-late-node-does-less.md)
 - [A simulator with processors](a-simulator-with-processors.md)
 - [Types for rates and lengths](types-for-rates-and-lengths.md)

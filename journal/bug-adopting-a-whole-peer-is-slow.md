@@ -1,6 +1,6 @@
 # A node that its processors limit is slow to adopt a whole peer
 
-**Found by:** A model, giving the limit on a node's viewers a test. It is still open.
+**Found by:** A model, giving the limit on a node's viewers a test. [Booking processor time](booking-processor-time.md) has since cured it.
 
 **How it shows.** Two nodes stop at about 160 viewers each, at half of their processors' time. One is killed. The other carries them all in the end, but the last waits 12 s, and 84 break `resume` (simulated, with a cost for each message and byte).
 
@@ -18,4 +18,4 @@
 
 The last was not kept. It takes away the allowance that stopped five real nodes from collapsing together, and we had no quiet machine to show that they would not.
 
-**Test.** `Overload.ExpectedToFailANodeAdoptsAllOfItsOnlyPeersViewersWithinFiveSeconds`.
+**Test.** `Overload.ANodeAdoptsAllOfItsOnlyPeersViewersWithinFiveSeconds`.

@@ -9,6 +9,10 @@ namespace kvod::io {
 double StrainMeter::read(Time now, Threads threads) {
   // A process that hardly runs would wait as long with less to do.
   constexpr int kMostWaitsPerRun = 5;
+  // On shared cores, waiting hardly grows until they are nearly full. A thread that waits for a
+  // quarter of the time has found them three quarters full, and at half they have nothing left.
+  constexpr double kLongWait = 0.25;
+  constexpr double kExtraForLongWaits = 2;
   std::vector<os::ThreadTimes> spent;
   Duration in_all{};
   for (const auto& [id, total] : threads) {
@@ -18,12 +22,15 @@ double StrainMeter::read(Time now, Threads threads) {
         {total.running - before->second.running, total.waiting - before->second.waiting});
     in_all += spent.back().running;
   }
-  Duration most{};
+  const Seconds elapsed = to_seconds(now - std::exchange(read_at_, now));
+  double most = 0;
   for (const auto& [running, waiting] : spent) {
-    most = std::max(most, running + std::min(waiting, kMostWaitsPerRun * in_all));
+    const double wait = to_seconds(std::min(waiting, kMostWaitsPerRun * in_all)) / elapsed;
+    const double extra = kExtraForLongWaits * std::max(0.0, wait - kLongWait);
+    most = std::max(most, to_seconds(running) / elapsed + wait + extra);
   }
   last_ = std::move(threads);
-  return to_seconds(most) / to_seconds(now - std::exchange(read_at_, now));
+  return std::min(most, 1.0);
 }
 
 }  // namespace kvod::io

@@ -4,8 +4,8 @@
 
 namespace kvod::io {
 
-// The share of the time that the process's busiest thread runs or waits for a processor. It rises
-// before anything is late, and it allows for a machine that is shared.
+// The share of the time that the process's busiest thread runs or waits for a processor. Long waits
+// count extra, so it rises before anything is late, even on a machine that is shared.
 class StrainMeter {
  public:
   using Threads = std::map<std::string, os::ThreadTimes>;

@@ -15,7 +15,12 @@ double strain_of(os::ThreadTimes loop, os::ThreadTimes worker) {
 
 TEST(StrainMeter, ReadsTheBusiestThreadWithItsWaits) {
   EXPECT_DOUBLE_EQ(strain_of({100ms, 0ms}, {900ms, 0ms}), 0.9);
-  EXPECT_DOUBLE_EQ(strain_of({100ms, 800ms}, {100ms, 300ms}), 0.9);
+  EXPECT_DOUBLE_EQ(strain_of({100ms, 200ms}, {100ms, 100ms}), 0.3);
+}
+
+TEST(StrainMeter, TakesLongWaitsForCoresThatAreNearlyFull) {
+  EXPECT_DOUBLE_EQ(strain_of({100ms, 400ms}, {100ms, 300ms}), 0.8);
+  EXPECT_DOUBLE_EQ(strain_of({100ms, 800ms}, {100ms, 300ms}), 1);
 }
 
 TEST(StrainMeter, DoesNotBlameAProcessThatHardlyRunsForABusyMachine) {

@@ -1,7 +1,6 @@
 // An access node whose work takes time, as the simulator's otherwise does not.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <list>
@@ -219,15 +218,14 @@ TEST_F(Overload, NodesThatAreAllShortOfTimeBearAStormAndThePauseOfOne) {
   EXPECT_EQ(after_.back().stalls, after_[48].stalls);
 }
 
-TEST_F(Overload, ExpectedToFailANodeAdoptsAllOfItsOnlyPeersViewersWithinFiveSeconds) {
+TEST_F(Overload, ANodeAdoptsAllOfItsOnlyPeersViewersWithinFiveSeconds) {
   settings_ = {"cluster.access_nodes=2", "audience.0.viewers=500", "event=[]",
                "fault=[{at_s=40, kind='kill', target='access:0'}]"};
   const Report report = run(kHub, [](Seconds) { return 1.0; });
   EXPECT_GT(after_[39].refusals, 0) << "the processors were no limit";
   EXPECT_GT(after_[39].watching, 200);
   EXPECT_EQ(after_.back().gap_frames, after_[55].gap_frames) << "it never caught up";
-  const auto late = report.verdict.counts[raw(Promise::kResume)];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+  EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0) << report.verdict.to_string();
 }
 
 // They were admitted while they shared a few streams, and so took little time.
@@ -237,7 +235,7 @@ TEST_F(Overload, PeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm) {
   const Report report = run(kHub, [](Seconds) { return 1.0; });
   EXPECT_EQ(after_[46].gap_frames, 0) << "the storm alone was too much";
   EXPECT_EQ(after_.back().gap_frames, after_[57].gap_frames) << "they never caught up";
-  EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0);
+  EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0) << report.verdict.to_string();
 }
 
 }  // namespace

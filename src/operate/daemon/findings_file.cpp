@@ -6,7 +6,7 @@ namespace kvod::daemon {
 namespace {
 
 constexpr const char* kLinkStreams = "link_streams";
-constexpr const char* kMostViewers = "most_viewers";
+constexpr const char* kProcessors = "processor_streams";
 constexpr Duration kRest = std::chrono::seconds(5);
 
 std::optional<double> number_at(const store::Entries& entries, const char* key) {
@@ -22,7 +22,7 @@ std::optional<double> number_at(const store::Entries& entries, const char* key) 
 FindingsFile::FindingsFile(const std::filesystem::path& folder) : file_(folder / "limits", true) {
   const store::Entries entries = file_.read().value_or(store::Entries{});
   if (const auto link = number_at(entries, kLinkStreams)) kept_.link_streams = from_streams(*link);
-  kept_.most_viewers = number_at(entries, kMostViewers);
+  if (const auto work = number_at(entries, kProcessors)) kept_.processors = from_streams(*work);
 }
 
 void FindingsFile::keep(Time now, const access::Findings& findings) {
@@ -33,7 +33,7 @@ void FindingsFile::keep(Time now, const access::Findings& findings) {
   if (findings.link_streams) {
     entries[kLinkStreams] = std::to_string(to_streams(*findings.link_streams));
   }
-  if (findings.most_viewers) entries[kMostViewers] = std::to_string(*findings.most_viewers);
+  if (findings.processors) entries[kProcessors] = std::to_string(to_streams(*findings.processors));
   file_.write_soon(std::move(entries));
 }
 

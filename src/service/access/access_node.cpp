@@ -228,7 +228,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     links_.review(now, directory_);
     gauges_.review(now, now - std::exchange(beat_at_, now + Beacon::kPeriod), links_.lateness());
     sessions_.set_pace(gauges_.pace());
-    sessions_.set_full(gauges_.processors().is_full(sessions_.size()));
+    sessions_.set_shortage(gauges_.is_overloaded()            ? Shortage::kOverloaded
+                           : policy_.has_time_for_newcomers() ? Shortage::kNone
+                                                              : Shortage::kFullyBooked);
     upstream_.review_beacons(now);
     health_.review(now, cpu_.is_late() || gauges_.pace() == Pace::kCatchingUp);
     for (const auto& [server, address] : directory_.servers) {

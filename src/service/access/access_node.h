@@ -21,7 +21,7 @@ namespace kvod::access {
 // newcomers before its own viewers had come home.
 struct Findings {
   std::optional<Rate> link_streams;
-  std::optional<double> most_viewers;  // that its processors can carry
+  std::optional<Rate> processors;  // the work that they can do
 
   bool operator==(const Findings&) const = default;
 };

@@ -1,6 +1,22 @@
 #include "service/access/gauges.h"
 
+#include "service/access/beacon.h"
+
 namespace kvod::access {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Through a shortage no longer than this, newcomers wait their turn, and are not refused.
+constexpr Duration kHiccup = 1s;
+
+// What a late node may lease beyond what it has, for each viewer. Alone, it must start its starved
+// boxes before they starve again. In a hub they flee, and each flight is a start at a peer.
+constexpr Rate kMoreStreamsAlone = from_streams(0.05);
+constexpr Rate kStartsAlone = from_streams(0.15);
+constexpr Rate kStartsInAHub = from_streams(0.03);
+
+}  // namespace
 
 sharing::AccessLimits limits_of(const Config& config, const Directory& directory) {
   std::vector<AccessId> peers = directory.hub_of(config.id);
@@ -35,20 +51,34 @@ void Gauges::set_budget(Rate streams) {
 
 void Gauges::note_strain(Time now, double strain) {
   const sharing::AccessFigures figures = policy_.figures(now);
+  const Rate lasting = figures.reserved_streams - figures.starting_streams;
   processors_.note(now, strain,
-                   {figures.reserved_streams - figures.starting_streams, figures.starting_streams,
-                    sessions_.size(), limits_.peers.size(), cpu_.is_late(), figures.away_streams});
+                   {.work = capacity::work_of(sessions_.size(), lasting, figures.starting_streams),
+                    .viewers = sessions_.size(),
+                    .away = figures.away_streams,
+                    .late = cpu_.is_late()});
+}
+
+bool Gauges::is_overloaded() const { return pace_ == Pace::kBusy && short_for_ >= kHiccup; }
+
+capacity::Allowance Gauges::allowance(Time now) const {
+  if (!cpu_.is_late() || !processors_.is_spent()) return {};
+  const sharing::AccessFigures figures = policy_.figures(now);
+  const Rate lasting = figures.reserved_streams - figures.starting_streams;
+  const auto viewers = static_cast<double>(sessions_.size());
+  return {.reserved = lasting + (is_alone() ? kMoreStreamsAlone * viewers : Rate{}),
+          .with_starts = lasting + (is_alone() ? kStartsAlone : kStartsInAHub) * viewers};
 }
 
 void Gauges::recall_findings(Time now) {
   const Findings earlier = std::exchange(config_.findings, {});
   if (earlier.link_streams) link_.recall(now, *earlier.link_streams);
-  if (earlier.most_viewers) processors_.recall(now, *earlier.most_viewers);
+  if (earlier.processors) processors_.recall(now, *earlier.processors);
 }
 
 Findings Gauges::findings() const {
   if (config_.findings != Findings{}) return config_.findings;
-  return {link_.finding(), processors_.most_viewers()};
+  return {link_.finding(), processors_.finding()};
 }
 
 Pace Gauges::judge_pace(Duration lateness) const {
@@ -70,14 +100,20 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
     cpu_.lower({limits_.streams, policy_.figures(now).free_in_fair_share, sessions_.size(),
                 policy_.peers_have_time(now), processors_.is_spent()});
   }
+  // One long hold-up counts for little, since it is over.
+  const Duration beat = Beacon::kPeriod + std::clamp<Duration>(lag, 0ms, 2 * Beacon::kPeriod);
+  const bool is_short = cpu_.is_late() || processors_.is_strained();
+  short_for_ = std::clamp<Duration>(short_for_ + (is_short ? beat : -beat / 2), 0s, 2 * kHiccup);
   pace_ = judge_pace(lateness);
-  orders.padding = std::min(orders.padding, processors_.allowance().with_starts);
+  const capacity::Allowance allowance = this->allowance(now);
+  orders.padding = std::min({orders.padding, processors_.capacity(), allowance.with_starts});
   // The sender keeps the link's pace, since a late node must send much in each of its few turns.
   sender_.follow(orders);
   sharing::AccessLimits limits = limits_of(config_, directory_);
   limits.streams = std::min(orders.capacity, cpu_.capacity());
   limits.impairment = std::max(Rate{}, config_.streams - limits.streams);
-  limits.allowance = processors_.allowance();
+  limits.processors = processors_.capacity();
+  limits.allowance = allowance;
   limits.short_of_time = pace_ != Pace::kPunctual;
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }

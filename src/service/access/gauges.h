@@ -3,7 +3,7 @@
 #include "protocol/transport/measure/cpu_meter.h"
 #include "service/access/echo_panel.h"
 #include "service/access/pace.h"
-#include "service/access/processor_limit.h"
+#include "service/capacity/processor_meter.h"
 
 namespace kvod::access {
 
@@ -22,7 +22,8 @@ class Gauges {
   void review(Time now, Duration lag, Duration lateness);
   Pace pace() const { return pace_; }
   void note_strain(Time now, double strain);
-  const ProcessorLimit& processors() const { return processors_; }
+  // It has not kept up for longer than a hiccup lasts, so it takes no newcomer and no homecoming.
+  bool is_overloaded() const;
   EchoPanel& panel() { return panel_; }
   const EchoPanel& panel() const { return panel_; }
 
@@ -34,6 +35,7 @@ class Gauges {
 
  private:
   void recall_findings(Time now);
+  capacity::Allowance allowance(Time now) const;
   Pace judge_pace(Duration lateness) const;
 
   Config config_;
@@ -42,11 +44,12 @@ class Gauges {
   transport::Sender& sender_;
   sharing::AccessPolicy& policy_;
   transport::CpuMeter& cpu_;
-  ProcessorLimit processors_;
+  capacity::ProcessorMeter processors_;
   transport::LinkMeter link_;
   EchoPanel panel_;
   sharing::AccessLimits limits_;  // that policy was last given
   Pace pace_ = Pace::kPunctual;
+  Duration short_for_{};  // grows while it is late or spent, and shrinks otherwise
 };
 
 }  // namespace kvod::access

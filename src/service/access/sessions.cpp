@@ -80,7 +80,8 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
     const bool shut =
         !accepting || (want.homecoming() &&
                        (probation_.holds(now) || shuns_(title->id) || lacks_holders_(title->id)));
-    const bool no_room = busy() || (full_ && !want.homecoming());
+    const bool no_room =
+        shortage_ >= (want.homecoming() ? Shortage::kOverloaded : Shortage::kFullyBooked);
     begin(now, caller, want, *title, shut ? Door::kShut : no_room ? Door::kBusy : Door::kOpen);
   }
 }

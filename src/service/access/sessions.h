@@ -57,7 +57,7 @@ class Sessions {
   // It takes no newcomer until it has caught up with the viewers that it has.
   bool busy() const { return pace_ == Pace::kBusy; }
   // It takes no newcomer, but boxes may still come home.
-  void set_full(bool full) { full_ = full; }
+  void set_shortage(Shortage shortage) { shortage_ = shortage; }
 
   const Session* find(ScreenId screen) const;
   const Session* find(ViewerId viewer) const;
@@ -123,7 +123,7 @@ class Sessions {
   RefusalLog refusals_;
   Harm harm_;
   Pace pace_ = Pace::kPunctual;
-  bool full_ = false;
+  Shortage shortage_ = Shortage::kNone;
   bool cut_off_ = false;
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
   std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };

@@ -4,10 +4,10 @@
 
 namespace kvod::capacity {
 
-// The streams that a node's processors can afford. Whatever would lease more waits, but what has
-// been leased stands.
+// The streams that a node can afford while its timers are late. Whatever would lease more waits,
+// but what has been leased stands.
 struct Allowance {
-  Rate reserved = Rate::unlimited();
+  Rate reserved = Rate::unlimited();  // but for a failure's viewers, whose time was kept free
   Rate with_starts = Rate::unlimited();
 
   bool operator==(const Allowance&) const = default;

@@ -29,7 +29,9 @@ bool Budget::admits(Priority priority, Rate before) const {
   // What a failure has missed is leased again beside the streams that go on, for a few seconds.
   const Rate catching_up =
       priority == Priority::kFailover ? (headroom() - kLeastHeadroom) / 2 : Rate{};
-  const Rate most = std::min(ceiling(priority) + catching_up, allowance_.reserved);
+  const Rate most = priority == Priority::kFailover
+                        ? ceiling(priority) + catching_up
+                        : std::min(ceiling(priority), allowance_.reserved);
   return reserved() <= std::max(before, most) + kRounding;
 }
 

@@ -193,6 +193,11 @@ bool AccessPolicy::peers_have_time(Time now) const {
   return state_->plant_.hub().peers_have_time(now);
 }
 
+bool AccessPolicy::has_time_for_newcomers() const {
+  const Plant& plant = state_->plant_;
+  return plant.hub().has_time_for_newcomers(plant.occupancy());
+}
+
 bool AccessPolicy::crowded_out(ViewerId id) const {
   const Viewer* viewer = state_->find(id);
   return viewer != nullptr && viewer->request && viewer->request->crowded_out;

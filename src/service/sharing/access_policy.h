@@ -22,6 +22,7 @@ struct AccessLimits {
   std::vector<AccessId> peers;  // the others of its hub, which can take over its boxes
   bool restarted = false;       // so viewers may be about to come back
   Rate impairment;              // the streams of its budget that it cannot carry for now
+  Rate processors = capacity::kAmpleProcessors;  // the work that they can do
   capacity::Allowance allowance;
   bool short_of_time = false;  // so better sharing can wait, and peers should send it nobody
 
@@ -174,6 +175,8 @@ class AccessPolicy {
   bool hears(AccessId peer, Time now) const;
   // Whether at least half of the peers that it hears have processor time to spare.
   bool peers_have_time(Time now) const;
+  // Whether the hub's processors could do one more viewer's work here, and still lose any node.
+  bool has_time_for_newcomers() const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
   void for_each_viewer(const std::function<void(TitleId, Mode)>& visit) const;  // in any order
   // The blocks of a fill that have not yet fallen due.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "service/capacity/priority.h"
+#include "service/capacity/work.h"
 #include "service/sharing/streams.h"
 
 // What access nodes and servers tell each other, over a link that keeps order and loses nothing
@@ -93,6 +94,9 @@ struct Occupancy {
   FlashPage on_flash;
   Rate repair;  // what a lone node's lines would take more if they became lossy; not told
   bool short_of_time = false;
+  Rate processors = capacity::kAmpleProcessors;  // the work that they can do
+  Rate sessions;     // the work of its own viewers, beside their streams
+  Rate guests_work;  // streams included; not told
 };
 
 // Access nodes have no links with each other, so a server passes this on.

@@ -50,6 +50,8 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
   out.set_absent(on_wire(in.absent));
   out.set_hub_had(on_wire(in.hub_had));
   out.set_short_of_time(in.short_of_time);
+  out.set_processors(on_wire(in.processors));
+  out.set_sessions(on_wire(in.sessions));
   auto& page = *out.mutable_on_flash();
   page.set_first(in.on_flash.first);
   page.set_last(in.on_flash.last);
@@ -64,7 +66,8 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
 
 std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) {
   const std::array amounts{in.capacity(),   in.streams(), in.exposure(), in.pool(),
-                           in.scattering(), in.paused(),  in.absent(),   in.hub_had()};
+                           in.scattering(), in.paused(),  in.absent(),   in.hub_had(),
+                           in.processors(), in.sessions()};
   if (!std::ranges::all_of(amounts, is_amount)) return std::nullopt;
   sharing::Occupancy out{.node = AccessId{in.node()},
                          .capacity = from_streams(in.capacity()),
@@ -76,6 +79,8 @@ std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) 
                          .absent = from_streams(in.absent()),
                          .hub_had = from_streams(in.hub_had())};
   out.short_of_time = in.short_of_time();
+  out.processors = from_streams(in.processors());
+  out.sessions = from_streams(in.sessions());
   const auto& page = in.on_flash();
   if (std::cmp_greater(page.marks_size(), sharing::FlashPage::kMostTitles)) return std::nullopt;
   out.on_flash = {page.first(), page.last(), {page.marks().begin(), page.marks().end()}};

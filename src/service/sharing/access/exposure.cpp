@@ -44,6 +44,7 @@ void Exposure::count(const Viewer& viewer, int change) {
     paused_ += rate * viewer.cost.plant;
     if (viewer.cost.in_crowd) in_crowds_ += rate;
   }
+  viewers_ += change;
   Home& home = homes_[id];
   home = {home.viewers + change, home.streams + rate * streams};
   if (home.viewers == 0) homes_.erase(id);
@@ -79,6 +80,7 @@ void Exposure::describe(Occupancy& node) const {
   for (const auto& [id, home] : homes_) {
     const bool is_peer = id != limits_.id && std::ranges::count(limits_.peers, id) > 0;
     (is_peer ? node.guests[id] : node.exposure) += std::max(Rate{}, home.streams);
+    (is_peer ? node.guests_work : node.sessions) += home.viewers * capacity::kSessionWork;
   }
   node.scattering = std::min(kMostForScattering, in_crowds_);
   node.repair = std::max(Rate{}, unleased_repair_);

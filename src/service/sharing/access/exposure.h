@@ -20,6 +20,7 @@ class Exposure {
   void arrive(const Viewer& viewer, Time now);
   void advance(Time now);
 
+  std::size_t viewers() const { return viewers_; }
   // Fills in all that follows from the viewers.
   void describe(Occupancy& node) const;
 
@@ -37,8 +38,9 @@ class Exposure {
 
   const AccessLimits& limits_;
   std::map<AccessId, Home> homes_;  // this node among them
-  Rate paused_;                     // the streams that they will want back
-  Rate in_crowds_;                  // of the viewers who count for no stream of their own
+  std::size_t viewers_ = 0;
+  Rate paused_;     // the streams that they will want back
+  Rate in_crowds_;  // of the viewers who count for no stream of their own
   Rate unleased_repair_;
   std::deque<Absence> absences_;
   Rate absent_;

@@ -14,6 +14,13 @@ constexpr Duration kCountedTwiceFor = 5s;
 // Viewers who shared a stream no longer do once they are spread over many peers, and each starts
 // there with the largest repair lease. A node may take on this much more than it sends.
 constexpr double kLostSharing = 0.3;
+// A guest's start, spread over the seconds in which it must land, as a multiple of its session's
+// work. One of a crowd needs it too.
+constexpr double kLanding = 1.5;
+// Newcomers leave this share of the processors' time to controls.
+constexpr double kTimeForControls = 0.1;
+// Lasting work leaves this share to starts, except while a failure's guests land.
+constexpr double kTimeForStarts = 0.07;
 constexpr Rate kNothing = from_streams(1e-6);
 
 }  // namespace
@@ -92,7 +99,13 @@ void HubAccount::follow_overlap(AccessId home, Rate at_home, const Occupancy& ow
 
 HubAccount::Entry HubAccount::entry_of(AccessId id, const Occupancy& node, const Occupancy& own,
                                        Priority priority) const {
-  if (priority != Priority::kNewcomer) return {node.capacity, node.streams, node.exposure};
+  const auto time_for = [&node](double share, Rate sessions, Rate streams, Rate exposure) {
+    return Share{share * node.processors, sessions + streams, (1 + kLanding) * sessions + exposure};
+  };
+  if (priority != Priority::kNewcomer) {
+    return {{node.capacity, node.streams, node.exposure},
+            time_for(1, node.sessions, node.streams, node.exposure)};
+  }
   const Rate away = away_from(id, own);
   const auto overlap = overlaps_.find(id);
   const Rate twice =
@@ -100,37 +113,63 @@ HubAccount::Entry HubAccount::entry_of(AccessId id, const Occupancy& node, const
   const Rate to_return = std::max(node.absent, away - twice);
   const double sharing = own.exposure > own.streams ? own.streams / own.exposure : 1;
   const Rate exposure = node.exposure + to_return + node.scattering;
-  return {node.capacity, node.streams + sharing * to_return + node.paused + node.pool,
-          exposure + node.paused, exposure + node.pool};
+  const Rate streams = node.streams + sharing * to_return + node.paused;
+  const Rate sessions = node.sessions + to_streams(to_return) * capacity::kSessionWork;
+  return {{node.capacity, streams + node.pool, exposure + node.paused},
+          time_for(1 - kTimeForControls, sessions, streams, exposure + node.paused),
+          exposure + node.pool};
 }
 
 HubAccount::Slack HubAccount::slack(const Occupancy& own, Priority priority) const {
-  constexpr Rate kAmple = Rate::unlimited();
+  const bool newcomer = priority == Priority::kNewcomer;
   const Entry self = entry_of(limits_.id, own, own, priority);
-  const auto free_at = [](const Entry& node) { return node.capacity - node.streams; };
+  Slack slack;
+  slack.of.fill(Rate::unlimited());
+  slack.of[kTimeHere] = self.time.free() - own.guests_work - kTimeForStarts * own.processors;
   // A node with no peer must be able to take its own viewers back after a restart. Nor has it any
   // room for a peer's viewers that repair could take.
   if (peers_.empty()) {
-    if (priority != Priority::kNewcomer) return {{self.capacity - self.exposure, kAmple, kAmple}};
-    return {{self.capacity - self.exposure - own.pool, free_at(self) - own.repair, kAmple}};
+    slack.of[kThisFails] = self.link.capacity - self.link.exposure - (newcomer ? own.pool : Rate{});
+    if (newcomer) slack.of[kPeerFails] = self.link.free() - own.repair;
+    return slack;
   }
 
   const auto unshared_room = [this](const Entry& node) {
-    return static_cast<double>(peers_.size()) * fair_room(node.capacity, peers_.size()) -
+    return static_cast<double>(peers_.size()) * fair_room(node.link.capacity, peers_.size()) -
            node.unshared;
   };
-  Rate free = priority == Priority::kNewcomer ? Rate{} : lost_;
-  Rate dearest;
+  // What the peers have free, and the most that the hub would lose with any one of them.
+  struct Others {
+    Rate free;
+    Rate dearest;
+
+    void add(const Share& node) {
+      const Rate has = std::max(Rate{}, node.free());
+      free += has;
+      dearest = std::max(dearest, node.exposure + has);
+    }
+  };
+  Others link{.free = newcomer ? Rate{} : lost_};
+  Others time{.free = !newcomer && lost_ > Rate{} ? capacity::kAmpleProcessors : Rate{}};
   Rate unshared = unshared_room(self);
   for (const auto& [id, peer] : peers_) {
     const Entry node = entry_of(id, peer.told ? *peer.told : own, own, priority);
-    const Rate has = std::max(Rate{}, free_at(node));
-    free += has;
-    dearest = std::max(dearest, node.exposure + has);
+    link.add(node.link);
+    time.add(node.time);
     unshared += unshared_room(node);
   }
-  return {{free - self.exposure, free + free_at(self) - dearest,
-           priority == Priority::kNewcomer ? unshared : kAmple}};
+  slack.of[kThisFails] = link.free - self.link.exposure;
+  slack.of[kPeerFails] = link.free + self.link.free() - link.dearest;
+  if (newcomer) slack.of[kNoneShares] = unshared;
+  slack.of[kTimeIfThisFails] = time.free - self.time.exposure;
+  slack.of[kTimeIfPeerFails] = time.free + self.time.free() - time.dearest;
+  return slack;
+}
+
+bool HubAccount::has_time_for_newcomers(const Occupancy& own) const {
+  const Slack left = slack(own, Priority::kNewcomer);
+  return std::min({left.of[kTimeIfThisFails], left.of[kTimeIfPeerFails], left.of[kTimeHere]}) >
+         Rate{};
 }
 
 // All the nodes spend from the same slack, and learn of each other's spending late. So between two
@@ -147,11 +186,16 @@ HubAccount::Verdict HubAccount::judge(const Occupancy& before, const Occupancy& 
                                       Priority priority, Time now) {
   const Slack was = slack(before, priority);
   const Slack left = slack(after, priority);
+  // A new measure of the processors is nothing that this node has taken.
+  told_.processors = before.processors;
   const Slack told = peers_.empty() ? was : slack(told_, priority);
   Verdict verdict = Verdict::kFits;
-  for (std::size_t test = 0; test < left.of.size(); ++test) {
+  // A newcomer's processor time has been judged at the door, where a refusal costs less.
+  const std::size_t tests = priority == Priority::kNewcomer ? kTimeIfThisFails : kTests;
+  for (std::size_t test = 0; test < tests; ++test) {
     if (left.of[test] >= was.of[test] - kNothing) continue;
     if (left.of[test] < -kNothing) return Verdict::kFull;
+    if (test == kTimeHere) continue;  // no peer spends from it
     const Rate spent = told.of[test] - left.of[test];
     const bool first = was.of[test] >= told.of[test] - kNothing;
     if (spent > part() * told.of[test] && !first) verdict = Verdict::kNotYet;
@@ -178,14 +222,17 @@ void HubAccount::review(const Occupancy& own, Time now) {
   for (auto& [id, peer] : peers_) {
     if (listens_ && !peer.heard_at) peer.heard_at = now;
     if (peer.heard_at && now >= *peer.heard_at + kSilentAfter) {
-      peer.told = {.node = id, .capacity = (peer.told ? *peer.told : own).capacity};
+      const Occupancy& last = peer.told ? *peer.told : own;
+      peer.told = {.node = id, .capacity = last.capacity, .processors = last.processors};
     }
     (peer.told ? capacity : unheard) += (peer.told ? *peer.told : own).capacity;
     if (peer.told) had_ = std::max(had_, peer.told->hub_had);
     follow_overlap(id, (peer.told ? *peer.told : own).exposure, own, now);
   }
   // As for a newcomer, since guests who count for nothing now will go home.
-  const bool is_sound = slack(own, Priority::kNewcomer).least() >= Rate{};
+  const Slack left = slack(own, Priority::kNewcomer);
+  const bool is_sound =
+      std::min({left.of[kThisFails], left.of[kPeerFails], left.of[kNoneShares]}) >= Rate{};
   had_ = is_sound ? capacity : std::max(had_, capacity);
   lost_ = std::max(Rate{}, had_ - capacity - unheard);
 

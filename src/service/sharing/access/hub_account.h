@@ -22,6 +22,10 @@ class HubAccount {
     kThisFails,
     kPeerFails,   // the one whose failure would be worst
     kNoneShares,  // newcomers leave room in the hub as a whole for viewers to drift apart
+    // The first two again, for processor time, and whether this node has time for its own work.
+    kTimeIfThisFails,
+    kTimeIfPeerFails,
+    kTimeHere,
     kTests,
   };
   // The streams that each test leaves, or lacks.
@@ -50,6 +54,7 @@ class HubAccount {
   // What a node's viewers take as guests of the others.
   Rate away_from(AccessId home, const Occupancy& own) const;
   Slack slack(const Occupancy& own, Priority priority) const;
+  bool has_time_for_newcomers(const Occupancy& own) const;
   // What controls here may take of it before the peers have heard again.
   Rate ration(const Occupancy& own) const;
   // Of a change to this node. One that takes nothing more always fits.
@@ -76,11 +81,17 @@ class HubAccount {
     std::optional<Time> heard_at;   // or else when it first could have been
     FlashList on_flash;
   };
-  // One node, as the account counts it.
-  struct Entry {
+  // One node's part of one budget, as the account counts it.
+  struct Share {
     Rate capacity;
-    Rate streams;
+    Rate used;
     Rate exposure;
+
+    Rate free() const { return capacity - used; }
+  };
+  struct Entry {
+    Share link;
+    Share time;
     Rate unshared;
   };
   // Boxes that have left a node without a word are counted there too, until it finds that out.

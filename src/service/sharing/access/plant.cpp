@@ -35,7 +35,9 @@ Occupancy Plant::occupancy() const {
                  .capacity = usable + (limits_.peers.empty() ? Rate{} : limits_.impairment),
                  .streams = std::max(Rate{}, budget_.reserved() - guests_),
                  .pool = budget_.pool_of(usable - fair_room()),
-                 .short_of_time = limits_.short_of_time};
+                 .short_of_time = limits_.short_of_time,
+                 .processors = limits_.processors,
+                 .guests_work = guests_};
   exposure_.describe(node);
   return node;
 }
@@ -72,6 +74,12 @@ void Plant::count_guests(Film& film, Rate streams) {
 Rate Plant::free_for_controls() const {
   return std::min(
       {budget_.free_for(Priority::kControl), hub_.ration(occupancy()), budget_.affordable()});
+}
+
+bool Plant::has_time_to_start() const {
+  const Rate starting = budget_.starting();
+  return starting == Rate{} ||
+         capacity::work_of(exposure_.viewers(), budget_.reserved(), starting) < limits_.processors;
 }
 
 Rate Plant::free_in_fair_share(Priority priority) const {

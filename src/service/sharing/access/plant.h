@@ -52,6 +52,8 @@ class Plant {
   // Brings the room that the budget keeps for a peer's viewers up to date with the hub's account.
   void keep_room();
   Rate free_for_controls() const;
+  // Whether its processors have time for one more start, beside all that is leased.
+  bool has_time_to_start() const;
   bool is_behind(Time now) const { return transport_.is_behind(now); }
   // As if every peer were full.
   Rate free_in_fair_share(Priority priority) const;

@@ -161,7 +161,9 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
     request.plays_on = false;
   }
   if (request.priority == Priority::kNewcomer) {
-    const bool no_room = outcome == Outcome::kNoRoom && now >= guests_settle_at_;
+    // A node that has been held up has its room back in a moment.
+    const bool no_room =
+        outcome == Outcome::kNoRoom && now >= guests_settle_at_ && !limits_.short_of_time;
     // A control that waits only for a start, or an old word of a server's load, soon passes.
     const bool barred = is_barred(viewer, now);
     const bool full =
@@ -218,7 +220,8 @@ void RequestQueue::advance(Time now) {
   while (round_ && !work_.is_spent()) {
     if (step(*round_, now)) continue;
     round_.reset();
-    room_after_round_ = plant_.is_behind(now) ? Rate{} : plant_.free_for_controls();
+    const bool may_start = !plant_.is_behind(now) && plant_.has_time_to_start();
+    room_after_round_ = may_start ? plant_.free_for_controls() : Rate{};
     retry_at_ = now + kRetryEvery;
   }
 }

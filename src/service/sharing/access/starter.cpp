@@ -130,7 +130,8 @@ class Starter::Trial {
     const HubAccount::Verdict verdict = judge_for_hub(mode, picture, ceiling);
     if (verdict == HubAccount::Verdict::kFull) return Outcome::kNoRoom;
     if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNoStart;
-    const bool yields = !is_hurried(viewer_, now_) && plant_.is_behind(now_);
+    const bool lacks_time = ceiling != Priority::kFailover && !plant_.has_time_to_start();
+    const bool yields = !is_hurried(viewer_, now_) && (plant_.is_behind(now_) || lacks_time);
     if ((rise_ > Rate{} && (!terms.may_take || budget.is_overdrawn())) ||
         (start && (!terms.may_start || yields || !budget.can_start(*start)))) {
       return Outcome::kNoStart;

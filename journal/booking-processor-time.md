@@ -1,0 +1,48 @@
+# Booking processor time
+
+## The problem
+
+`ProcessorLimit` shut an access node's door by strain alone: at 48% with one peer, by the peaks of 0.4 s. It was wrong both ways.
+
+| Fault | How we knew |
+|---|---|
+| It took all strain above 20% to grow with the viewers | A real loop ran 39% of the time with 930 viewers, 42% with 1,860 and 55% with 3,000. A pair admitted 1,600 to 2,200 of 8,750 (run) |
+| It took a ramp's starts, and every hiccup, for lasting load | Friday's 70,000 met 41, 457 and 26,409 refusals in three runs |
+| It counted viewers, so a crowd that split up took the time that was kept for a failure | `Overload.PeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm` |
+| Its allowance rationed guests by the strain that their own landing made | Half of the guests stalled beside idle cores (run). `Overload.ANodeAdoptsAllOfItsOnlyPeersViewersWithinFiveSeconds` |
+
+## What we built
+
+Work is counted, in streams: each leased stream is one, each session a half, and a start's lease counts three times. The weights are from profiles: a viewer of a crowd took 33 µs a second where one
+alone took 108, and an arrival or a rewind took as long as six seconds of play. Time is measured only to find a price. `ProcessorMeter` takes medians of three seconds, leaves out the
+times when the node is late, and finds the overhead from the point at which the node had half of its present work.
+
+That gives each node a second capacity, which it tells its peers. The hub's account puts the same tests to it as to the link. So a control that splits a crowd waits if the peers would lack the time,
+and no crowd is refused for what it might do. A guest counts for its start too.
+
+The allowance applies only while timers are late, and never to a guest's stream. The door shuts for lateness only after a second of it.
+
+## What each part gained
+
+Simulated, with a cost for each message and byte, on seeds 1 to 6. A cell has the seeds that pass, and their frames in gaps.
+
+| Each row adds to the last | Five slow nodes, a storm and a pause | Three nodes, a crowd that splits, and a kill |
+|---|---|---|
+| Work in the hub's account; the allowance only when late | 2; 116 to 657 | 5; 0 to 349 |
+| Controls' starts wait for time; a guest's start is counted for each viewer | 6; 49 to 502 | 2; 1 to 88 |
+| The allowance spares a guest's stream | 6; 14 to 268 | 5; 0 to 63 |
+
+On twelve seeds the last passes 11 and 8. In the four that fail, up to a handful of 333 guests resume late. Before, that test failed on its own seed. A pair admits 260 to 304 viewers, for 322, and none resumes late.
+
+## What lost, and wrong guesses
+
+| Tried | Result |
+|---|---|
+| Reserve a whole stream's time for each viewer of a crowd | Not built. It refuses a crowd at a third of what it can carry, for a storm that may never come |
+| Pace guests' starts by counted work, as controls' are | 0 of 6, with 371 to 5,142 frames in gaps. A waiting box repeats its request, which costs more than its start |
+| Five times the starts for a late node | Gaps of the five slow nodes rose tenfold |
+| A third more room for a guest's start | Fewer stalls, 5% fewer viewers, and no more seeds passed |
+| Strain as running plus waiting | Five real nodes on one core admitted 650 to 900 viewers, and two runs of three collapsed. Their core was 90% busy at a strain of 55%. Waiting beyond a quarter of the time now counts three times |
+
+We had guessed that a measured slope would follow shared cores too. It cannot, since their strain bends upwards only when it is too late.
+The idle share of the cores would say so directly, but it cannot tell a compiler at idle priority from a rival.
