@@ -112,6 +112,8 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Compaction that keeps up](store-compaction.md)
 - [Restarting a second member, and moving one](store-upkeep.md)
 - [The store at ten times Friday, on paper](store-sharding.md)
+- [25,000 saves a second in one store](store-at-a-million-homes.md)
+- [Nodes follow the catalog by its changes](a-catalog-by-its-changes.md)
 - [A catalog that outlives the store](a-catalog-that-outlives-the-store.md)
 - [A version for each title](a-version-for-each-title.md)
 - [Saves are ordered by when the viewer acted](saves-by-date.md)

@@ -6,3 +6,5 @@ add_dependencies(store_bench_entry kvod)
 
 add_executable(store_bench main.cpp)
 target_link_libraries(store_bench store_bench_entry)
+add_executable(catalog_bench catalog.cpp)
+target_link_libraries(catalog_bench store_bench_entry)

@@ -5,10 +5,20 @@
 #include "entry.h"
 #include "savers.h"
 #include "service/store/backup/backup.h"
+#include "service/store/etcd/client.h"
 #include "service/store/etcd/health.h"
 
 namespace kvod::store {
 namespace {
+
+struct Evening {
+  Seconds ramp = 0;
+  Seconds rest = 30;
+  Seconds compaction = 0;
+  Seconds death = 0;
+};
+
+void sleep_for(Seconds time) { std::this_thread::sleep_for(to_duration(time)); }
 
 class Bench {
  public:
@@ -16,6 +26,29 @@ class Bench {
     for (const std::size_t member : {0, 1, 2}) store_.copy_disk(member);
     fmt::print("{:9} {:>7} {:>16} {:>16} {:>5} {:>6} {:>8}\n", "", "saves/s", "save p50 p99 max",
                "recall, in ms", "cores", "db MB", "back, s");
+  }
+
+  // Each phase is one window, so that its percentiles take in all that falls due in it.
+  bool run_evening(const Evening& evening) {
+    measure("ramp", [&] { sleep_for(evening.ramp + 1); });
+    measure("rest", [&] { sleep_for(evening.rest); });
+    if (evening.compaction > 0) {
+      measure("compact", [&] {
+        Client client(store_.config(), kPatience);
+        const std::int64_t revision = client.commit({}).revision;
+        sleep_for(2);  // no answer awaits its second word by then
+        client.call("/v3/kv/compaction", {{"revision", revision}});
+        sleep_for(evening.compaction);
+      });
+    }
+    if (evening.death > 0) {
+      measure("death", [&] {
+        store_.kill(store_.leader());
+        sleep_for(evening.death);
+      });
+      measure("after", [&] { savers_.await_reboots(); });
+    }
+    return conclude();
   }
 
   bool run(Duration rest) {
@@ -37,11 +70,15 @@ class Bench {
       await_return();
     });
     measure("after", [&] { savers_.await_reboots(); });
+    return conclude();
+  }
+
+ private:
+  bool conclude() const {
     fmt::print("acknowledged and lost: {}\n", lost_);
     return lost_ == 0;
   }
 
- private:
   void restart_leader(const std::function<void(std::size_t)>& change_disk) {
     const std::size_t leader = store_.leader();
     store_.kill(leader);
@@ -82,12 +119,21 @@ class Bench {
 
 int run_bench(int argc, char** argv) {
   Savers::Size size{.boxes = 70'000, .nodes = 16, .save_every = 10s, .reboot_every = 100};
-  Seconds rest = 30;
+  Evening evening;
   CLI::App app("Measures the store under Friday's saves and each fault");
   app.add_option("--boxes", size.boxes)->check(CLI::PositiveNumber);
-  app.add_option("--rest", rest, "Seconds with no fault");
+  app.add_option("--nodes", size.nodes)->check(CLI::PositiveNumber);
+  app.add_option("--rest", evening.rest, "Seconds with no fault");
+  CLI::Option* ramp =
+      app.add_option("--ramp", evening.ramp,
+                     "Boxes come in these seconds and back off, and only the faults below");
+  app.add_option("--compaction", evening.compaction, "Seconds after a compaction")->needs(ramp);
+  app.add_option("--death", evening.death, "Seconds after the leader's death")->needs(ramp);
   CLI11_PARSE(app, argc, argv);
-  return Bench(size).run(to_duration(rest)) ? 0 : 1;
+  if (*ramp) size.evening = to_duration(evening.ramp);
+  Bench bench(size);
+  const bool kept_all = *ramp ? bench.run_evening(evening) : bench.run(to_duration(evening.rest));
+  return kept_all ? 0 : 1;
 }
 
 }  // namespace kvod::store

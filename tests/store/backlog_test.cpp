@@ -18,7 +18,7 @@ BatchWriter::Batch batch_that_sets(char letter) {
     BatchWriter::Requests& requests = batch[fmt::format("key/{}", key)];
     requests.kind = {[](std::string_view) {},
                      [](const std::string& name, const std::string&, const std::string& after) {
-                       return std::vector{put(name, after)};
+                       return std::vector<Entry>{{name, after}};
                      }};
     requests.queue.push_back({[letter](std::string& value) {
       value = std::string(1, letter);

@@ -2,6 +2,7 @@
 #include "base/core/random.h"
 #include "real_store.h"
 #include "service/store/etcd/client.h"
+#include "service/store/etcd/kv_codec.h"
 
 namespace kvod::store {
 namespace {
@@ -44,6 +45,10 @@ Json without_revisions(const Json& answer) {
   return flat;
 }
 
+Json transact(MemberLink& member, const Json& request) {
+  return to_gateway_spelling(member.transact(to_transaction(request), kPatience));
+}
+
 class Grpc : public testing::Test {
  protected:
   Json by_grpc(const Json& request) { return client.call("/v3/kv/txn", request); }
@@ -65,7 +70,7 @@ TEST_F(Grpc, AnswersAsTheGatewayDoes) {
     for (int key = 0; key < 4; ++key) {
       request["success"].push_back(draw_operation(random, fmt::format("key/{}", key), 0));
     }
-    ASSERT_EQ(without_revisions(member.post({"/v3/kv/txn", request}, kPatience)),
+    ASSERT_EQ(without_revisions(transact(member, request)),
               without_revisions(by_gateway(twins_gateway, request)))
         << request;
   }
@@ -86,7 +91,7 @@ TEST_F(Grpc, CarriesMoreThanItsWindowsOnOneConnection) {
   const std::string value(1'200'000, 'x');
   MemberLink member(store.config(), 0, {});
   const auto run = [&](const Json& operation) {
-    return member.post({"/v3/kv/txn", {{"success", Json::array({operation})}}}, kPatience);
+    return transact(member, {{"success", Json::array({operation})}});
   };
   run(put("big", value));
   for (int read = 0; read < 230; ++read) {

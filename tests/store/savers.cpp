@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "base/core/backoff.h"
+
 namespace kvod::store {
 
 // Its n-th save is of frame n, and each session's first is a bookmark.
@@ -23,8 +25,13 @@ class Savers::Box {
  private:
   void ask(Time now) {
     if (tries_ == 0) asked_ = now;
-    SessionStore& node = *all_.nodes_[(home_ + tries_++) % all_.nodes_.size()];
-    timer_.set(now + 500ms);
+    const int repeats = static_cast<int>(tries_++);
+    const bool is_real = all_.size_.evening.has_value();
+    const bool is_relayed = is_real && repeats >= 2 && repeats % 2 == 0;
+    const std::size_t turn = is_real ? (is_relayed ? 1 : 0) : repeats;
+    SessionStore& node = *all_.nodes_[(home_ + turn) % all_.nodes_.size()];
+    const Backoff backoff = Backoff{100ms, 2s}.beyond(repeats == 0 ? answer_time_ : 0s);
+    timer_.set(now + (is_real ? backoff.wait(repeats, all_.random_) : 500ms));
     if (!recalled_) {
       return node.recall(viewing_, 0, [this, request = request_](Time at, const auto& got) {
         if (request == request_) recalled(at, got);
@@ -35,7 +42,8 @@ class Savers::Box {
                     .sequence = static_cast<std::uint64_t>(frame_),
                     .kind = bookmarking() ? Save::Kind::kBookmark : Save::Kind::kPosition,
                     .frame = frame_,
-                    .date = Date(frame_ * 1ms)};
+                    .date = Date(frame_ * 1ms),
+                    .is_relayed = is_relayed};
     node.save(save, [this, request = request_](Time at, SaveOutcome outcome) {
       if (request == request_) saved(at, outcome);
     });
@@ -64,6 +72,7 @@ class Savers::Box {
   }
 
   void go_on(Time when) {
+    answer_time_ = std::min<Duration>(io::Loop::now() - asked_, 1s);
     ++request_;
     tries_ = 0;
     timer_.set(when);
@@ -83,6 +92,7 @@ class Savers::Box {
   std::uint64_t request_ = 0;
   std::size_t tries_ = 0;
   Time asked_;
+  Duration answer_time_{};
   std::optional<FrameIndex> position_;  // as acknowledged
   std::vector<FrameIndex> bookmarks_;
 };
@@ -93,7 +103,9 @@ Savers::Savers(const StoreConfig& config, Size size) : size_(size) {
   }
   const Time now = io::Loop::now();
   for (std::size_t index = 0; index < size.boxes; ++index) {
-    const Duration offset(size.save_every.count() * index / size.boxes);
+    const Duration offset = size.evening
+                                ? to_duration(random_.between(0, to_seconds(*size.evening)))
+                                : Duration(size.save_every.count() * index / size.boxes);
     boxes_.push_back(std::make_unique<Box>(*this, index, now + offset));
   }
   thread_ = std::thread([this] { loop_.run(); });

@@ -4,6 +4,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/core/random.h"
 #include "real_store.h"
 #include "service/store/sessions/etcd_session_store.h"
 
@@ -19,6 +20,9 @@ class Savers {
     std::size_t nodes = 3;
     Duration save_every = 100ms;
     std::uint64_t reboot_every = 3;  // saves
+    // If set, boxes come over this time, and repeat as real ones do: backing off, twice through
+    // their own node, and then through its peer and their own in turn.
+    std::optional<Duration> evening;
   };
   struct Tally {
     std::vector<Seconds> save_waits;
@@ -40,6 +44,7 @@ class Savers {
   auto on_loop(Task task);
 
   Size size_;
+  Random random_{1};
   io::Loop loop_;
   std::vector<std::unique_ptr<EtcdSessionStore>> nodes_;
   std::vector<std::unique_ptr<Box>> boxes_;

@@ -8,6 +8,7 @@
 #include "base/core/address.h"
 #include "base/core/key_ring.h"
 #include "base/core/time.h"
+#include "service/store/latest_revision.h"
 #include "service/store/placement.h"
 
 namespace kvod::store {
@@ -36,6 +37,7 @@ struct StoreConfig {
   std::uint32_t source_ip = 0;   // where connections come from; 0 leaves it to the kernel
   Retention keep;
   std::shared_ptr<LatestMove> latest_move = std::make_shared<LatestMove>();  // copies share it
+  std::shared_ptr<LatestRevision> latest_revision = std::make_shared<LatestRevision>();  // likewise
 
   // With the members where they were last heard to be.
   StoreConfig current() const {
@@ -45,7 +47,8 @@ struct StoreConfig {
   }
 };
 
-// Runs a task on the daemon's own thread, with the time there. Called from other threads.
+// Runs a task on the daemon's own thread, with the time there. It is called from other threads, and
+// must never run the task on those: tasks change what the daemon's thread reads with no lock.
 using Post = std::function<void(std::function<void(Time)>)>;
 
 }  // namespace kvod::store

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "service/store/etcd/claims.h"
+#include "service/store/etcd/kv_codec.h"
 
 namespace kvod::store {
 namespace {
@@ -22,9 +23,14 @@ constexpr Duration kUsualVerdictAge = 10s;  // each asking costs the guard a han
 constexpr Duration kVerdictAgeInDoubt = 1s;
 constexpr Duration kRestIfUnchecked = 50ms;  // spares the guard a flood of handshakes
 
+constexpr std::string_view kTransactionPath = "/v3/kv/txn";
+
 constexpr Duration kWatchSilence = 3s;  // members report progress every second
 constexpr Duration kMostWatchLag = 3s;
-constexpr Duration kBetweenFreshnessReads = 1s;
+constexpr Duration kMostBetweenMessages = 2s;  // a change takes the place of the next notice
+constexpr Duration kLongestPause = 30s;        // well within the time that old values are kept
+constexpr Duration kBetweenGoals = 1s;
+constexpr Duration kGoalGrowsOld = 2500ms;  // a node reads the store every 2 s in any case
 // A page has as many keys as would have made the one before it this large.
 constexpr std::size_t kPageBytes = 1 << 20;
 constexpr std::size_t kFewestInAPage = 64;
@@ -42,25 +48,31 @@ std::size_t size_of_next_page(const std::vector<Entry>& page) {
 // long before a compaction can overtake it, after which etcd before 3.4.36 would skip events.
 class Freshness {
  public:
-  explicit Freshness(Client store) : store_(std::move(store)) {}
+  Freshness(Client store, std::shared_ptr<const LatestRevision> latest)
+      : store_(std::move(store)), latest_(std::move(latest)) {}
 
   // Throws Unanswered if the watch, which has passed on all up to `revision`, is stale.
-  void check(std::uint64_t revision) {
+  void check(std::int64_t revision) {
     const Time now = Clock::now();
-    const Duration age = now - asked_;
-    if (age > (revision < goal_ ? kMostWatchLag : kMostWatchLag + kWatchSilence)) {
+    const Duration passed = now - std::exchange(checked_, now);
+    waited_ += std::min(passed, kMostBetweenMessages);
+    if (passed > kLongestPause || (revision < goal_ && waited_ > kMostWatchLag)) {
       throw Unanswered("a watch lags the store");
     }
-    if (revision < goal_ || age < kBetweenFreshnessReads) return;
-    asked_ = now;
-    const Json read = {{"success", Json::array({get(one_key("none"))})}};
-    goal_ = number_in(store_.call(EncodedRequest::kTransaction, read).at("header"), "revision");
+    if (revision < goal_ || waited_ < kBetweenGoals) return;
+    if (now > latest_->get().asked + kGoalGrowsOld) {
+      store_.call(kTransactionPath, {{"success", Json::array({get(one_key("none"))})}});
+    }
+    goal_ = latest_->get().revision;
+    waited_ = {};
   }
 
  private:
   Client store_;
-  Time asked_ = Clock::now();
-  std::uint64_t goal_ = 0;
+  std::shared_ptr<const LatestRevision> latest_;
+  Time checked_ = Clock::now();
+  Duration waited_{};  // since the goal was set, but for time in which this process did not run
+  std::int64_t goal_ = 0;
 };
 
 }  // namespace
@@ -107,16 +119,13 @@ void Client::check_soundness() {
   throw Unanswered("{}: its data has not been found sound", member.address().to_string());
 }
 
-Json Client::call(std::string_view path, const Json& request) {
-  return call_until(Clock::now() + patience_, {path, request});
-}
-
-Json Client::call_until(Time give_up, const EncodedRequest& request) {
+template <typename Ask>
+auto Client::call_until(Time give_up, std::size_t bytes, const Ask& ask) {
   for (std::size_t tries = 1;; ++tries) {
     const Time sent = Clock::now();
-    const Duration allowed = deadline_.for_bytes(request.body.size());
+    const Duration allowed = deadline_.for_bytes(bytes);
     try {
-      Json answer = members_[current_].post(request, allowed);
+      auto answer = ask(members_[current_], allowed);
       deadline_.answered_in(Clock::now() - sent);
       silences_ = 0;
       check_soundness();
@@ -133,16 +142,40 @@ Json Client::call_until(Time give_up, const EncodedRequest& request) {
   }
 }
 
-Json Client::transact(const Json& request) {
-  const EncodedRequest encoded(EncodedRequest::kTransaction, request);
-  const std::size_t bytes = encoded.body.size();
+kv::TransactionResult Client::transact_until(Time give_up, const kv::Transaction& request) {
+  const Time asked = Clock::now();
+  kv::TransactionResult answer = call_until(
+      give_up, request.ByteSizeLong(),
+      [&](MemberLink& member, Duration allowed) { return member.transact(request, allowed); });
+  // A member answers a serializable read from what it has, however far behind that is.
+  const auto is_serializable = [](const kv::Operation& one) { return one.range().serializable(); };
+  if (std::ranges::none_of(request.success(), is_serializable)) {
+    config_.latest_revision->hear({asked, answer.header().revision()});
+  }
+  return answer;
+}
+
+kv::TransactionResult Client::ask_one_member(const kv::Transaction& request) {
+  return transact_until(Clock::now() + patience_, request);
+}
+
+Json Client::call(std::string_view path, const Json& request) {
+  if (path == kTransactionPath) return to_gateway_spelling(ask_one_member(to_transaction(request)));
+  const std::string body = request.dump();
+  return call_until(
+      Clock::now() + patience_, body.size(),
+      [&](MemberLink& member, Duration allowed) { return member.post(path, body, allowed); });
+}
+
+kv::TransactionResult Client::transact(const kv::Transaction& request) {
+  const std::size_t bytes = request.ByteSizeLong();
   const Time give_up = Clock::now() + patience_;
   const auto may_go_on = [&] { return Clock::now() < give_up && rest(stop_, kRestBetweenRounds); };
   do {
-    Json answer = call_until(give_up, encoded);
+    kv::TransactionResult answer = transact_until(give_up, request);
     if (pinned_ || members_.size() == 1) return answer;
     const Claims claims(request, answer);
-    if (claims.expected().empty()) return answer;
+    if (claims.empty()) return answer;
     Word word = seek_second_word(claims, bytes);
     while (word == Word::kSilence && may_go_on()) word = seek_second_word(claims, bytes);
     if (word == Word::kConfirmed) return answer;
@@ -151,19 +184,22 @@ Json Client::transact(const Json& request) {
   throw Unanswered("the store does not answer (no two members give the same answer)");
 }
 
-// Returns null if the member does not have the revision.
-Json Client::question(std::size_t member, const Claims& claims, Duration allowed) {
-  std::vector<Json> answers;
-  try {
-    for (const Json& reads : claims.questions()) {
-      answers.push_back(members_[member].post({EncodedRequest::kTransaction, reads}, allowed));
+// Nine times in ten the member has the revision already, which spares a round of Raft's messages.
+bool Client::bears_out(std::size_t member, const Claims& claims, Duration allowed) {
+  for (const auto asked : {Claims::Asked::kAtOnce, Claims::Asked::kOnceCaughtUp}) {
+    try {
+      std::vector<kv::TransactionResult> answers;
+      for (const kv::Transaction& reads : claims.questions(asked)) {
+        answers.push_back(members_[member].transact(reads, allowed));
+      }
+      return claims.are_borne_out_by(answers);
+    } catch (const Unanswered&) {
+      throw;
+    } catch (const Error&) {
+      continue;  // it does not have the revision
     }
-  } catch (const Unanswered&) {
-    throw;
-  } catch (const Error&) {
-    return nullptr;
   }
-  return Claims::findings(answers);
+  return false;
 }
 
 Client::Word Client::seek_second_word(const Claims& claims, std::size_t bytes) {
@@ -176,7 +212,7 @@ Client::Word Client::seek_second_word(const Claims& claims, std::size_t bytes) {
     const Time sent = Clock::now();
     bool agrees = false;
     try {
-      agrees = question(other, claims, allowed) == claims.expected();
+      agrees = bears_out(other, claims, allowed);
       witness_deadline_.answered_in(Clock::now() - sent);
     } catch (const Unanswered&) {
       too_slow |= Clock::now() - sent >= allowed;
@@ -202,15 +238,21 @@ Client::Word Client::seek_second_word(const Claims& claims, std::size_t bytes) {
 
 // Before 3.4.42, a leader that was paused or deposed can answer a mere read from the past. A branch
 // that is never taken makes this a write, which is ordered by the log.
+kv::TransactionResult Client::commit_message(kv::Transaction& request) {
+  ensure(request.compare().empty() && request.failure().empty(), "a commit has no conditions");
+  request.add_failure()->mutable_erase()->set_key("none");
+  return transact(request);
+}
+
 Client::Committed Client::commit(std::vector<Json> operations) {
-  Json answer = transact(
-      {{"success", std::move(operations)}, {"failure", Json::array({erase(one_key("none"))})}});
-  return {std::move(answer["responses"]),
-          static_cast<std::int64_t>(number_in(answer.at("header"), "revision"))};
+  kv::Transaction request = to_transaction({{"success", std::move(operations)}});
+  const kv::TransactionResult answer = commit_message(request);
+  return {std::move(to_gateway_spelling(answer)["responses"]), answer.header().revision()};
 }
 
 Json Client::look_up(std::vector<Json> reads) {
-  return std::move(transact({{"success", std::move(reads)}})["responses"]);
+  const kv::Transaction request = to_transaction({{"success", std::move(reads)}});
+  return std::move(to_gateway_spelling(transact(request))["responses"]);
 }
 
 std::optional<Entry> Client::read(std::string_view key) {
@@ -250,7 +292,7 @@ void Client::watch(std::string_view prefix, WatchCursor& cursor,
   request["start_revision"] = std::to_string(cursor.resume_after() + 1);
   request["progress_notify"] = true;
   std::uint64_t term = 0;
-  Freshness freshness(Client(config_, patience_, stop_));
+  Freshness freshness(Client(config_, patience_, stop_), config_.latest_revision);
   MemberLink& member = members_[current_];
   const auto on_line = [&](std::string_view line) {
     const Json result = parse_answer(line).value("result", Json::object());

@@ -12,7 +12,7 @@ class Claims;
 
 // Blocking calls to whichever member answers and has sound data. A request is sent again until
 // `patience` runs out, so it must be harmless when it takes effect twice, or late. Reads are
-// linearizable. All but call() and watch() return the word of two members.
+// linearizable. All return the word of two members, but for watch() and where it says otherwise.
 class Client {
  public:
   struct Committed {
@@ -30,7 +30,10 @@ class Client {
 
   // One member's word, so not for keys and values.
   Json call(std::string_view path, const Json& request);
+  kv::TransactionResult ask_one_member(const kv::Transaction& request);  // likewise
   Committed commit(std::vector<Json> operations);
+  // Takes operations for success, and no conditions.
+  kv::TransactionResult commit_message(kv::Transaction& request);
   // Results for a few get()s, which bypass Raft's log, and so may be a little behind.
   Json look_up(std::vector<Json> reads);
   std::optional<Entry> read(std::string_view key);
@@ -64,10 +67,12 @@ class Client {
   };
   enum class Word : std::uint8_t { kConfirmed, kDenied, kSilence };
 
-  Json call_until(Time give_up, const EncodedRequest& request);
-  Json transact(const Json& request);
+  template <typename Ask>
+  auto call_until(Time give_up, std::size_t bytes, const Ask& ask);
+  kv::TransactionResult transact_until(Time give_up, const kv::Transaction& request);
+  kv::TransactionResult transact(const kv::Transaction& request);
   Word seek_second_word(const Claims& claims, std::size_t bytes);
-  Json question(std::size_t member, const Claims& claims, Duration allowed);
+  bool bears_out(std::size_t member, const Claims& claims, Duration allowed);
   void check_soundness();
 
   StoreConfig config_;

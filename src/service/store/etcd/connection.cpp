@@ -28,6 +28,31 @@ constexpr std::uint64_t kMaxBodyBytes = 256 << 20;
 constexpr std::size_t kTlsRecordBytes = 16 << 10;
 constexpr std::array<unsigned char, 3> kHttp2{2, 'h', '2'};  // as TLS names it
 
+// The end of a wait. Time in which this process did not run shows nothing of the peer, so a wait
+// that it has slept through begins again. Otherwise one stop of the machine would close every
+// connection and send every request twice.
+class Limit {
+ public:
+  enum class IfOverslept : std::uint8_t { kEnds, kBeginsAgain };
+
+  Limit(Duration length, IfOverslept rule) : length_(length), rule_(rule) {}
+
+  Time end() const { return end_; }
+  // Once at most, so that a machine which is always late still gives up.
+  bool renew_if_overslept() {
+    constexpr Duration kOverslept = std::chrono::milliseconds(200);
+    if (rule_ == IfOverslept::kEnds || Clock::now() < end_ + kOverslept) return false;
+    *this = Limit(length_, IfOverslept::kEnds);
+    return true;
+  }
+
+ private:
+  Duration length_;
+  IfOverslept rule_;
+  Time end_ = Clock::now() + length_;
+};
+using enum Limit::IfOverslept;
+
 // Deriving the credentials costs more than a handshake, so connections share the last ones.
 std::shared_ptr<asio::ssl::context> tls_for(const StoreConfig& config) {
   struct Last {
@@ -60,7 +85,7 @@ class Connection::Channel {
         tls_(tls_for(config)),
         stop_(std::move(stop)) {}
 
-  void send(http::verb verb, std::string_view path, std::string body, Time deadline) {
+  void send(http::verb verb, std::string_view path, std::string body, Limit& deadline) {
     ensure(!grpc_, "a connection speaks one protocol");
     if (!stream_) connect(deadline);
     http::request<http::string_body> request(verb, path, 11, std::move(body));
@@ -71,12 +96,12 @@ class Connection::Channel {
     await(deadline, [&](auto done) { http::async_write(*stream_, request, done); });
   }
 
-  void receive_some(Parser& parser, Time deadline) {
+  void receive_some(Parser& parser, Limit& deadline) {
     await(deadline, [&](auto done) { http::async_read_some(*stream_, buffer_, parser, done); });
   }
 
   // The rest of an answer, which is a failure whatever it says unless its status is 200.
-  std::string receive_all(Parser& parser, Time deadline) {
+  std::string receive_all(Parser& parser, Limit& deadline) {
     parser.eager(true);
     while (!parser.is_done()) receive_some(parser, deadline);
     if (!parser.keep_alive()) close();
@@ -87,14 +112,14 @@ class Connection::Channel {
 
   std::string exchange(http::verb verb, std::string_view path, std::string body,
                        Duration deadline) {
-    const Time until = Clock::now() + deadline;
+    Limit until(deadline, kEnds);
     send(verb, path, std::move(body), until);
     Parser parser;
     parser.body_limit(kMaxBodyBytes);
     return receive_all(parser, until);
   }
 
-  std::string call(std::string_view method, std::string_view message, Time deadline) {
+  std::string call(std::string_view method, std::string_view message, Limit& deadline) {
     if (!stream_) {
       grpc_ = std::make_unique<GrpcSession>(address_.to_string());
       connect(deadline);
@@ -130,7 +155,7 @@ class Connection::Channel {
   }
 
  private:
-  void connect(Time deadline) {
+  void connect(Limit& deadline) {
     tcp::socket& socket = stream_.emplace(io_, *tls_).next_layer();
     boost::system::error_code error;
     if (socket.open(tcp::v4(), error) || socket.set_option(tcp::no_delay(true), error) ||
@@ -145,7 +170,7 @@ class Connection::Channel {
 
   // Returns how many bytes were moved.
   template <typename Start>
-  std::size_t await(Time deadline, Start start) {
+  std::size_t await(Limit& deadline, Start start) {
     std::optional<boost::system::error_code> result;
     std::size_t moved = 0;
     start([&](boost::system::error_code error, std::size_t bytes = 0) {
@@ -155,7 +180,9 @@ class Connection::Channel {
     io_.restart();
     {
       const std::stop_callback interrupt(stop_, [this] { io_.stop(); });
-      io_.run_until(deadline);
+      do {
+        io_.run_until(deadline.end());
+      } while (!result && !stop_.stop_requested() && deadline.renew_if_overslept());
     }
     if (!result) {
       stream_->next_layer().close();
@@ -192,21 +219,24 @@ std::string Connection::post(std::string_view path, std::string body, Duration d
 }
 
 std::string Connection::call(std::string_view method, std::string_view message, Duration deadline) {
-  return channel_->call(method, message, Clock::now() + deadline);
+  Limit limit(deadline, kBeginsAgain);
+  return channel_->call(method, message, limit);
 }
 
 bool Connection::is_open() const { return channel_->is_open(); }
 
 void Connection::listen(std::string_view path, std::string body, Duration silence,
                         const std::function<bool(std::string_view)>& on_line) {
-  channel_->send(http::verb::post, path, std::move(body), Clock::now() + silence);
+  Limit limit(silence, kBeginsAgain);
+  channel_->send(http::verb::post, path, std::move(body), limit);
   Parser parser;
   parser.body_limit(std::numeric_limits<std::uint64_t>::max());
   std::string& unread = parser.get().body();
   while (!parser.is_done() && unread.size() < kMaxBodyBytes) {
-    channel_->receive_some(parser, Clock::now() + silence);
+    limit = Limit(silence, kBeginsAgain);
+    channel_->receive_some(parser, limit);
     if (parser.get().result() != http::status::ok) {
-      channel_->receive_all(parser, Clock::now() + silence);
+      channel_->receive_all(parser, limit);
     }
     for (std::size_t end = unread.find('\n'); end != std::string::npos; end = unread.find('\n')) {
       try {

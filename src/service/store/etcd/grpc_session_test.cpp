@@ -39,6 +39,11 @@ std::string ending(const std::string& status) {
   return frame(kHeaders, kEndsHeaders | kEndsStream, 1, field("grpc-status", status));
 }
 
+Json decode(const std::string& message) {
+  const Json request{{"success", Json::array({get(one_key("k"))})}};
+  return to_gateway_spelling(parse_result(message, to_transaction(request)));
+}
+
 struct OneCall : GrpcSession {
   explicit OneCall(const std::string& reply) : GrpcSession("member") {
     begin("/method", "request");
@@ -57,7 +62,7 @@ TEST(GrpcSession, AMessageCountsOnlyWithTheStatusThatFollowsIt) {
   EXPECT_THROW(OneCall(opening() + ending("fine")).answer(), Unanswered);
   EXPECT_THROW(OneCall(opening() + frame(kData, 0, 1, "more") + ending("0")).answer(), Unanswered);
 
-  const Json answer = decode_transaction_result(OneCall(opening() + ending("0")).answer());
+  const Json answer = decode(OneCall(opening() + ending("0")).answer());
   EXPECT_EQ(number_in(answer.at("header"), "revision"), 7);
   EXPECT_EQ(found(answer.at("responses").at(0)).value().key, "k");
 }
@@ -79,7 +84,7 @@ TEST(GrpcSession, AMangledReplyIsAnAnswerOrAnError) {
     OneCall call(reply);
     if (call.state() != State::kAnswered) continue;
     try {
-      EXPECT_TRUE(decode_transaction_result(call.answer()).contains("header"));
+      EXPECT_TRUE(decode(call.answer()).contains("header"));
       ++answered;
     } catch (const Error&) {
       ++refused;

@@ -1,7 +1,6 @@
 #include "service/store/etcd/kv_codec.h"
 
 #include "service/store/etcd/connection.h"
-#include "service/store/etcd/kv.pb.h"
 
 namespace kvod::store {
 namespace {
@@ -131,28 +130,40 @@ Json spelled(const kv::TransactionResult& result) {
     } else if (each.has_erase()) {
       Json& erased = response["response_delete_range"] = Json::object();
       spell_number(erased, "deleted", each.erase().deleted());
-    } else if (each.has_transaction()) {
-      response["response_txn"] = spelled(each.transaction());
     } else {
-      throw Unanswered("an answer has an empty result");
+      response["response_txn"] = spelled(each.transaction());
     }
   }
   return out;
 }
 
-}  // namespace
-
-std::string encode_transaction(const Json& request) {
-  kv::Transaction transaction;
-  translate(request, &transaction);
-  return transaction.SerializeAsString();
+// etcd numbers the kinds of result as it does those of operation.
+bool answers(const kv::TransactionResult& result, const kv::Transaction& request) {
+  const auto fits = [](const kv::Result& outcome, const kv::Operation& asked) {
+    return static_cast<int>(outcome.kind_case()) == static_cast<int>(asked.kind_case()) &&
+           (!asked.has_transaction() || answers(outcome.transaction(), asked.transaction()));
+  };
+  return std::ranges::equal(result.responses(),
+                            result.succeeded() ? request.success() : request.failure(), fits);
 }
 
-Json decode_transaction_result(const std::string& message) {
+}  // namespace
+
+kv::Transaction to_transaction(const Json& request) {
+  kv::Transaction transaction;
+  translate(request, &transaction);
+  return transaction;
+}
+
+kv::TransactionResult parse_result(const std::string& message, const kv::Transaction& request) {
   kv::TransactionResult result;
-  if (!result.ParseFromString(message) || !result.has_header()) {
-    throw Unanswered("an answer is not a transaction's");
+  if (!result.ParseFromString(message) || !result.has_header() || !answers(result, request)) {
+    throw Unanswered("an answer is not that of its transaction");
   }
+  return result;
+}
+
+Json to_gateway_spelling(const kv::TransactionResult& result) {
   Json answer = spelled(result);
   Json& header = answer["header"] = Json::object();
   spell_number(header, "cluster_id", result.header().cluster_id());

@@ -16,9 +16,6 @@ constexpr Duration kBetweenDoubts = 5s;
 
 }  // namespace
 
-EncodedRequest::EncodedRequest(std::string_view path, const Json& request)
-    : path(path), body(path == kTransaction ? encode_transaction(request) : request.dump()) {}
-
 MemberLink::MemberLink(StoreConfig config, std::size_t member, std::stop_token stop)
     : config_(std::move(config)),
       member_(member),
@@ -38,12 +35,13 @@ Connection& MemberLink::prepare(Connection& connection) {
   return connection;
 }
 
-Json MemberLink::post(const EncodedRequest& request, Duration deadline) {
-  if (request.path == EncodedRequest::kTransaction) {
-    return decode_transaction_result(
-        prepare(grpc_).call("/etcdserverpb.KV/Txn", request.body, deadline));
-  }
-  Json answer = parse_answer(etcd().post(request.path, request.body, deadline));
+kv::TransactionResult MemberLink::transact(const kv::Transaction& request, Duration deadline) {
+  return parse_result(
+      prepare(grpc_).call("/etcdserverpb.KV/Txn", request.SerializeAsString(), deadline), request);
+}
+
+Json MemberLink::post(std::string_view path, const std::string& body, Duration deadline) {
+  Json answer = parse_answer(etcd().post(path, body, deadline));
   if (!answer.contains("header") && !answer.contains("result")) {
     throw Unanswered("an answer has no header");
   }

@@ -8,15 +8,10 @@
 
 namespace kvod::store {
 
-// A request as it travels: a transaction by gRPC, and any other through etcd's JSON gateway.
-struct EncodedRequest {
-  static constexpr std::string_view kTransaction = "/v3/kv/txn";
-
-  EncodedRequest(std::string_view path, const Json& request);
-
-  std::string_view path;
-  std::string body;
-};
+namespace kv {
+class Transaction;
+class TransactionResult;
+}  // namespace kv
 
 // A client's line to one member: to its etcd, wherever it has moved, and to what its guard says of
 // that etcd's data.
@@ -26,8 +21,10 @@ class MemberLink {
 
   Address address() const { return address_; }
   Connection& etcd() { return prepare(etcd_); }
-  // Throws as Connection does.
-  Json post(const EncodedRequest& request, Duration deadline);
+  // These throw as Connection does. A transaction goes by gRPC, and any other request through
+  // etcd's JSON gateway.
+  kv::TransactionResult transact(const kv::Transaction& request, Duration deadline);
+  Json post(std::string_view path, const std::string& body, Duration deadline);
 
   // Of the etcd that last answered, as its guard said at most `age` ago. A guard that does not
   // answer has checked nothing.

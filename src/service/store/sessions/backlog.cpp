@@ -38,7 +38,7 @@ void Backlog::add(Lane lane, Request request) {
 }
 
 // The writes of a key in one lane stay in their order, and its resumes come after them.
-void Backlog::fill(Time now, BatchWriter::Batch& batch) {
+void Backlog::fill(Time now, Store store, BatchWriter::Batch& batch) {
   while (!owed_keys_.empty() && owed_.at(owed_keys_.front()).front().arrived < now - kOwedFor) {
     dropped_ += take_oldest_owed().size();
   }
@@ -51,7 +51,8 @@ void Backlog::fill(Time now, BatchWriter::Batch& batch) {
       queue.insert(queue.begin(), std::move(each.request));
     }
   }
-  take_newest(others_, batch, kBatchKeys);
+  const std::size_t share = store == Store::kSlow ? kKeysForOthers : kBatchKeys;
+  take_newest(others_, batch, std::min(kBatchKeys, batch.size() + share));
   take_newest(resumes_, batch, kBatchKeys);
   for (Queue* waiting : {&others_, &resumes_}) {
     while (!waiting->empty() && waiting->front().arrived < now - kAskedAgainAfter) {

@@ -12,8 +12,14 @@ namespace kvod::store {
 // overloaded for good, so each node first makes up what it owes its own viewers.
 class Backlog {
  public:
-  // Small, so that even with every node's batch full, each is answered before its boxes ask again.
-  static constexpr std::size_t kBatchKeys = 128;
+  // A node has one batch out at a time, so this must hold its saves for as long as a busy store
+  // takes to answer: half a second's, with 5,000 viewers. A larger one would only be answered
+  // later.
+  static constexpr std::size_t kBatchKeys = 256;
+
+  // Repeats multiply when answers are slow, so a slow store is given no more of them than their
+  // share.
+  enum class Store : std::uint8_t { kPrompt, kSlow };
 
   enum class Lane : std::uint8_t {
     kResumes,  // a viewer waits, so these have first call on half of a batch; the newest first
@@ -30,7 +36,7 @@ class Backlog {
 
   void add(Lane lane, Request request);
   // Also drops what has waited too long.
-  void fill(Time now, BatchWriter::Batch& batch);
+  void fill(Time now, Store store, BatchWriter::Batch& batch);
 
   bool empty() const { return resumes_.empty() && owed_keys_.empty() && others_.empty(); }
   std::uint64_t dropped() const { return dropped_; }

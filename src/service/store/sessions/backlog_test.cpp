@@ -19,9 +19,9 @@ class BacklogTest : public testing::Test {
       backlog.add(lane, {name + std::to_string(key), {}, "", {append}, Time(at)});
     }
   }
-  BatchWriter::Batch next_batch(Duration at) {
+  BatchWriter::Batch next_batch(Duration at, Backlog::Store store = Backlog::Store::kPrompt) {
     BatchWriter::Batch batch;
-    backlog.fill(Time(at), batch);
+    backlog.fill(Time(at), store, batch);
     return batch;
   }
 
@@ -29,8 +29,8 @@ class BacklogTest : public testing::Test {
 };
 
 TEST_F(BacklogTest, WhatIsOwedOutlastsAnElectionAndGoesOnceOldestFirst) {
-  add(kOwed, "own", 1000, 0ms, 'a');
-  add(kOwed, "own", 1000, 200ms, 'b');
+  add(kOwed, "own", 2000, 0ms, 'a');
+  add(kOwed, "own", 2000, 200ms, 'b');
   add(kOthers, "copy", 2000, 1400ms);
   add(kResumes, "own", 1, 1400ms, 'c');
 
@@ -38,13 +38,22 @@ TEST_F(BacklogTest, WhatIsOwedOutlastsAnElectionAndGoesOnceOldestFirst) {
   std::string value;
   for (const BatchWriter::Request& request : batch.at("own0").queue) request.change(value);
   EXPECT_EQ(value, "abc");
-  EXPECT_TRUE(batch.contains("own100"));
+  EXPECT_TRUE(batch.contains("own200"));
   EXPECT_TRUE(batch.contains("copy1999"));
 
   for (int more = 0; more < 8; ++more) batch = next_batch(1800ms);
-  EXPECT_TRUE(batch.contains("own999"));
+  EXPECT_TRUE(batch.contains("own1999"));
   EXPECT_EQ(batch.size(), Backlog::kBatchKeys);
   EXPECT_EQ(backlog.dropped(), 0);
+}
+
+TEST_F(BacklogTest, ASlowStoreIsGivenAllThatIsOwedButOnlyAShareOfTheRest) {
+  add(kOwed, "own", 100, 0ms);
+  add(kOthers, "copy", 2000, 0ms);
+  const BatchWriter::Batch batch = next_batch(0ms, Backlog::Store::kSlow);
+  EXPECT_EQ(batch.size(), 100 + Backlog::kBatchKeys / 8);
+  EXPECT_TRUE(batch.contains("own99"));
+  EXPECT_EQ(next_batch(0ms).size(), Backlog::kBatchKeys);
 }
 
 TEST_F(BacklogTest, ALongOutageLeavesNothingToMakeUp) {

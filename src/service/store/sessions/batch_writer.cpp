@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "service/store/etcd/operations.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/pack.h"
 
@@ -12,11 +13,6 @@ constexpr std::size_t kValuesRemembered = 40'000;  // several neighborhoods; abo
 constexpr double kGuessesWeighed = 256;
 // A failed swap and its second word cost the store about as much as this many reads.
 constexpr double kReadsForAFailedSwap = 5;
-
-Json get_keys(Json range) {
-  range["keys_only"] = true;
-  return get(std::move(range));
-}
 
 }  // namespace
 
@@ -42,44 +38,53 @@ class BatchWriter::Attempt {
   void answer(std::vector<Answer>& into) { std::ranges::move(answers_, std::back_inserter(into)); }
 
   // An answer that changes nothing rests on the guess too, so the value is read all the same.
-  Json operation() const {
-    Json read = get(one_key(key_));
-    if (!pack_.empty()) read = when({exists(key_)}, {std::move(read)}, {get(one_key(pack_))});
-    std::vector<Json> reads{std::move(read)};
-    if (!requests_.anchor.empty()) reads.push_back(get_keys(one_key(requests_.anchor)));
-    if (widest_bar_ != nullptr) reads.push_back(get_keys(bar_range()));
-    if (!writes()) return when({}, std::move(reads));
-    std::vector<Json> conditions{has_value(key_, loose_)};
-    if (!pack_.empty()) {
-      conditions.push_back(last_changed(one_key(pack_), requests_.packed.revision));
+  void spell(kv::Transaction& out) const {
+    if (!writes()) return add_reads(*out.mutable_success());
+    kv::require_value(out, key_, loose_);
+    if (!pack_.empty()) kv::require_last_changed(out, pack_, requests_.packed.revision);
+    if (before_.empty() && !requests_.anchor.empty()) kv::require_present(out, requests_.anchor);
+    if (widest_bar_ != nullptr) {
+      kv::require_last_changed(out, widest_bar_->from, 0).set_range_end(widest_bar_->until);
     }
-    if (before_.empty() && !requests_.anchor.empty()) {
-      conditions.push_back(exists(requests_.anchor));
+    for (const Entry& entry : requests_.kind.write(key_, before_, after_)) {
+      kv::add_write(*out.mutable_success(), entry);
     }
-    if (widest_bar_ != nullptr) conditions.push_back(last_changed(bar_range(), 0));
-    return when(std::move(conditions), requests_.kind.write(key_, before_, after_),
-                std::move(reads));
+    add_reads(*out.mutable_failure());
   }
 
   // These three read the result of an operation that wrote nothing. The first gives the key, or
   // else its pack if that was asked for.
-  std::optional<Entry> stored(const Json& result) const {
-    const Json& read = inner_results(result).at(0);
-    return found(pack_.empty() ? read : inner_results(read).at(0));
+  std::optional<Entry> stored(const kv::TransactionResult& result) const {
+    const kv::Result& read = result.responses(0);
+    return kv::first_found(pack_.empty() ? read : read.transaction().responses(0));
   }
-  bool lacks_anchor(const Json& result) const {
-    return !requests_.anchor.empty() && !found(inner_results(result).at(1));
+  bool lacks_anchor(const kv::TransactionResult& result) const {
+    return !requests_.anchor.empty() && result.responses(1).range().kvs().empty();
   }
-  std::string last_barring_key(const Json& result) const {
+  std::string last_barring_key(const kv::TransactionResult& result) const {
     if (widest_bar_ == nullptr) return "";
-    const std::vector<Entry> keys = entries_in(inner_results(result).back().at("response_range"));
-    return keys.empty() ? "" : keys.back().key;
+    const auto& keys = result.responses().rbegin()->range().kvs();
+    return keys.empty() ? "" : keys.rbegin()->key();
   }
 
   bool left_the_pack_unread() const { return pack_.empty() && !keys::pack_of(key_).empty(); }
 
  private:
-  Json bar_range() const { return keys_between(widest_bar_->from, widest_bar_->until); }
+  void add_reads(kv::Operations& reads) const {
+    if (pack_.empty()) {
+      kv::add_get(reads, key_);
+    } else {
+      kv::Transaction& either = *reads.Add()->mutable_transaction();
+      kv::require_present(either, key_);
+      kv::add_get(*either.mutable_success(), key_);
+      kv::add_get(*either.mutable_failure(), pack_);
+    }
+    if (!requests_.anchor.empty()) kv::add_get(reads, requests_.anchor).set_keys_only(true);
+    if (widest_bar_ == nullptr) return;
+    kv::Range& bar = kv::add_get(reads, widest_bar_->from);
+    bar.set_range_end(widest_bar_->until);
+    bar.set_keys_only(true);
+  }
 
   const std::string& key_;
   const Requests& requests_;
@@ -95,27 +100,30 @@ std::vector<BatchWriter::Answer> BatchWriter::commit(Batch& batch) {
   const bool reads_ahead = stale_share_ * kReadsForAFailedSwap > 1;
   if (reads_ahead) read_ahead(batch);
   std::vector<Attempt> attempts;
-  std::vector<Json> operations;
+  attempts.reserve(batch.size());
+  google::protobuf::Arena arena;
+  auto& request = *google::protobuf::Arena::CreateMessage<kv::Transaction>(&arena);
   for (const auto& [key, requests] : batch) {
-    operations.push_back(attempts.emplace_back(key, guess(key), requests).operation());
+    attempts.emplace_back(key, guess(key), requests)
+        .spell(*request.add_success()->mutable_transaction());
   }
 
-  const Client::Committed committed = client_.commit(std::move(operations));
+  const kv::TransactionResult committed = client_.commit_message(request);
 
   std::vector<Answer> answers;
   // Returns whether there is no more to do for this key.
   const auto settle = [&](const std::string& key, Requests& requests, Attempt& attempt,
-                          const Json& result) {
-    if (attempt.writes() && held(result)) {
+                          const kv::TransactionResult& result) {
+    if (attempt.writes() && result.succeeded()) {
       remember(key, attempt.after());
       attempt.answer(answers);
       return true;
     }
     const std::optional<Entry> stored = attempt.stored(result);
     const std::string barring = attempt.last_barring_key(result);
-    std::erase_if(requests.queue, [&](const Request& request) {
-      const bool barred = request.bar && request.bar->from <= barring;
-      if (barred) answers.push_back(request.bar->answer);
+    std::erase_if(requests.queue, [&](const Request& each) {
+      const bool barred = each.bar && each.bar->from <= barring;
+      if (barred) answers.push_back(each.bar->answer);
       return barred;
     });
     if (requests.queue.empty()) return true;
@@ -130,10 +138,10 @@ std::vector<BatchWriter::Answer> BatchWriter::commit(Batch& batch) {
   auto next = batch.begin();
   for (std::size_t i = 0; i < attempts.size(); ++i) {
     auto& [key, requests] = *next;
-    const Json& result = committed.results.at(i);
+    const kv::TransactionResult& result = committed.responses(static_cast<int>(i)).transaction();
     const bool done = settle(key, requests, attempts[i], result);
     if (!std::exchange(requests.was_tried, true) && !reads_ahead) {
-      note_whether_stale(!done || (attempts[i].writes() && !held(result)));
+      note_whether_stale(!done || (attempts[i].writes() && !result.succeeded()));
     }
     next = done ? batch.erase(next) : std::next(next);
   }
@@ -150,17 +158,18 @@ std::string BatchWriter::guess(const std::string& key) const {
 // These are only guesses, so one member's word will do.
 void BatchWriter::read_ahead(const Batch& batch) {
   std::vector<const Batch::value_type*> untried;
-  std::vector<Json> reads;
+  kv::Transaction reads;
   for (const auto& each : batch) {
     if (each.second.was_tried) continue;
     untried.push_back(&each);
-    reads.push_back(get(one_key(each.first)));
+    kv::add_get(*reads.mutable_success(), each.first).set_serializable(true);
   }
-  if (reads.empty()) return;
-  const Json answer = client_.call("/v3/kv/txn", {{"success", std::move(reads)}});
+  if (untried.empty()) return;
+  const kv::TransactionResult answer = client_.ask_one_member(reads);
   for (std::size_t i = 0; i < untried.size(); ++i) {
     const auto& [key, requests] = *untried[i];
-    std::string value = found(answer.at("responses").at(i)).value_or(Entry{}).value;
+    std::string value =
+        kv::first_found(answer.responses(static_cast<int>(i))).value_or(Entry{}).value;
     note_whether_stale(value != guess(key));
     try {
       if (!value.empty()) requests.kind.check(value);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <unordered_map>
 #include <vector>
 
 #include "service/store/etcd/client.h"
@@ -22,9 +23,9 @@ class BatchWriter {
   using Change = std::function<Answer(std::string& value)>;
   struct Kind {
     void (*check)(std::string_view value) = nullptr;  // throws Error unless it can be read
-    // The operations that replace one value by another.
-    std::vector<Json> (*write)(const std::string& key, const std::string& before,
-                               const std::string& after) = nullptr;
+    // What is written to replace one value by another. An empty value erases its key.
+    std::vector<Entry> (*write)(const std::string& key, const std::string& before,
+                                const std::string& after) = nullptr;
   };
   // While the store has a key in this range, a request changes nothing and gets this answer.
   struct Bar {
@@ -62,9 +63,9 @@ class BatchWriter {
 
   Client& client_;
   // Values and not revisions, which a store that is made anew gives out again.
-  std::map<std::string, std::string> recent_;
-  std::map<std::string, std::string> older_;  // what `recent_` held when it was last full
-  double stale_share_ = 0;                    // of the latest first guesses
+  std::unordered_map<std::string, std::string> recent_;
+  std::unordered_map<std::string, std::string> older_;  // what `recent_` held when it was last full
+  double stale_share_ = 0;                              // of the latest first guesses
 };
 
 }  // namespace kvod::store

@@ -19,16 +19,17 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using Lane = Backlog::Lane;
 
-// etcd's cost is mostly for each transaction, so a node waits between batches, and the longer the
-// more it has to save.
+// etcd's cost is mostly for each round of Raft, so a node waits between batches, and longer if it
+// has many keys. All nodes send on the same ticks of the store's clock, so that they share rounds.
 constexpr Duration kBatchEvery = 50ms;
-constexpr Duration kWaitForEachKey = 1ms;
 constexpr Duration kBusyBatchEvery = 100ms;
+constexpr std::size_t kKeysWhenBusy = 20;
+constexpr Duration kSlowBatch = 150ms;
 constexpr Duration kPatience = 3s;
 
-std::vector<Json> overwrite(const std::string& key, const std::string& /*before*/,
-                            const std::string& after) {
-  return {put(key, after)};
+std::vector<Entry> overwrite(const std::string& key, const std::string& /*before*/,
+                             const std::string& after) {
+  return {{key, after}};
 }
 
 template <typename Record>
@@ -43,8 +44,9 @@ constexpr BatchWriter::Kind kRecord{[](std::string_view value) { decode_report(v
 constexpr BatchWriter::Kind kHousehold{
     [](std::string_view value) { decode_household(value); },
     [](const std::string& key, const std::string& before, const std::string& after) {
-      return write_household(SubscriberId{keys::id_in(key)}, read_or_new(decode_household, before),
-                             read_or_new(decode_household, after));
+      return household_entries(SubscriberId{keys::id_in(key)},
+                               read_or_new(decode_household, before),
+                               read_or_new(decode_household, after));
     }};
 
 // Makes a change to a record into a change to its value. A record that holds nothing has none.
@@ -69,8 +71,9 @@ BatchWriter::Bar if_forgotten(SubscriberId subscriber, Date began, BatchWriter::
 
 class EtcdSessionStore::Batcher {
  public:
-  Batcher(const StoreConfig& config, Post post)
-      : post_(std::move(post)),
+  Batcher(const StoreConfig& config, const AgreedClock& clock, Post post)
+      : clock_(clock),
+        post_(std::move(post)),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
   void submit(std::string key, BatchWriter::Kind kind, std::string anchor,
@@ -93,29 +96,38 @@ class EtcdSessionStore::Batcher {
     BatchWriter writer(client);
     BatchWriter::Batch batch;
     bool failing = false;
-    while (fill(batch, stop)) {
-      const Time next = Clock::now() + std::min(kBatchEvery + std::ssize(batch) * kWaitForEachKey,
-                                                kBusyBatchEvery);
+    auto store = Backlog::Store::kPrompt;
+    while (fill(batch, store, stop)) {
+      const Time began = Clock::now();
+      const Time next = next_tick(batch.size() < kKeysWhenBusy ? kBatchEvery : kBusyBatchEvery);
       const bool full = batch.size() == Backlog::kBatchKeys;
       try {
         deliver(writer.commit(batch));
         // Most stale guesses are of a viewer who is just starting, and is waiting for this.
-        if (!batch.empty()) deliver(writer.commit(batch));
+        // Once the next batch is due, they go with that.
+        if (!batch.empty() && Clock::now() < next) deliver(writer.commit(batch));
         if (std::exchange(failing, false)) spdlog::info("store: saving again");
       } catch (const std::exception& error) {
         if (stop.stop_requested()) return;
         if (!std::exchange(failing, true)) spdlog::warn("store: not saving: {}", error.what());
         abandon(batch);
       }
+      store = Clock::now() - began > kSlowBatch ? Backlog::Store::kSlow : Backlog::Store::kPrompt;
       if (!full) rest(stop, next - Clock::now());
     }
   }
 
+  Time next_tick(Duration period) const {
+    const Time now = Clock::now();
+    const Duration date = clock_.date(now).value_or(Date{}).time_since_epoch();
+    return now + period - date % period;
+  }
+
   // Waits until there is work, and returns false when it is time to stop.
-  bool fill(BatchWriter::Batch& batch, const std::stop_token& stop) {
+  bool fill(BatchWriter::Batch& batch, Backlog::Store store, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     arrived_.wait(lock, stop, [&] { return !batch.empty() || !backlog_.empty(); });
-    backlog_.fill(Clock::now(), batch);
+    backlog_.fill(Clock::now(), store, batch);
     ++counters_.batches;
     return !stop.stop_requested();
   }
@@ -136,6 +148,7 @@ class EtcdSessionStore::Batcher {
     batch.clear();
   }
 
+  const AgreedClock& clock_;
   Post post_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::mutex mutex_;
@@ -151,7 +164,7 @@ EtcdSessionStore::EtcdSessionStore(const StoreConfig& config, Post post, AnchorO
       stop_list_(config, post, std::move(memory)),
       lister_(config, post),
       clock_(config),
-      batcher_(std::make_unique<Batcher>(config, std::move(post))) {}
+      batcher_(std::make_unique<Batcher>(config, clock_, std::move(post))) {}
 
 EtcdSessionStore::~EtcdSessionStore() = default;
 

@@ -6,15 +6,25 @@
 
 namespace kvod::store {
 
-std::vector<Json> write_household(SubscriberId subscriber, const Household& before,
-                                  const Household& after) {
-  const auto set = [](const std::string& key, const Household& household) {
-    return household.seats.empty() ? erase(one_key(key)) : put(key, encode(household));
+std::vector<Entry> household_entries(SubscriberId subscriber, const Household& before,
+                                     const Household& after) {
+  const auto entry = [](std::string key, const Household& household) {
+    return Entry{std::move(key), household.seats.empty() ? "" : encode(household)};
   };
-  std::vector<Json> operations{set(keys::household(subscriber), after)};
+  std::vector entries{entry(keys::household(subscriber), after)};
   // A crowd must leave nothing behind, and none of its boxes shares a subscriber.
   if (after.for_stop_list() != before.for_stop_list() && !crowd_of(subscriber)) {
-    operations.push_back(set(keys::under(keys::kDisplaced, subscriber), after.for_stop_list()));
+    entries.push_back(entry(keys::under(keys::kDisplaced, subscriber), after.for_stop_list()));
+  }
+  return entries;
+}
+
+std::vector<Json> write_household(SubscriberId subscriber, const Household& before,
+                                  const Household& after) {
+  std::vector<Json> operations;
+  for (const Entry& entry : household_entries(subscriber, before, after)) {
+    operations.push_back(entry.value.empty() ? erase(one_key(entry.key))
+                                             : put(entry.key, entry.value));
   }
   return operations;
 }

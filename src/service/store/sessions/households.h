@@ -5,7 +5,11 @@
 
 namespace kvod::store {
 
-// The operations that change a subscriber's household, and keep the stop list in step with it.
+// What is written to change a subscriber's household, and keep the stop list in step with it. An
+// empty value erases its key.
+std::vector<Entry> household_entries(SubscriberId subscriber, const Household& before,
+                                     const Household& after);
+// The same, as operations.
 std::vector<Json> write_household(SubscriberId subscriber, const Household& before,
                                   const Household& after);
 

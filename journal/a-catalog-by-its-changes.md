@@ -1,0 +1,17 @@
+# Nodes follow the catalog by its changes
+
+**The problem.** From reading the code: every change under `directory/`, even to one server's load, made each node copy all entries for its file, and compare every title.
+A server also copied the whole directory for its keeper, ranked the servers for every title, and looked for every title in every inventory. Most of that was on the logic thread.
+And a member's failure made a third of all nodes read the whole catalog again, at once, just when the store had a backlog of saves.
+
+| Question | Options | Chosen |
+|---|---|---|
+| How does a consumer avoid the walk? | Share one immutable directory between threads; pass the changed titles | The second. Sessions point at titles, and the first would still rank every title |
+| Which titles does an inventory move? | Give each film's copies keys of their own, which triples the keys that nodes follow; compare the old inventory with the new | The second, in `PlacementWatch`. It costs one server's films. Only a server that comes, goes or changes its standing concerns every title |
+| How is the file kept? | Give its thread a copy and the changes; let it fetch a copy when it writes | The second, which needs no resident copy |
+| What follows a lost watch? | Only jitter, which leaves the catalog stale for as long; a read of what is newer, which still walks every key on two members; only resume | Resume, **and** read again at a random time. A watch is one member's word, and the whole reading is what mends a wrong one |
+
+A watch resumes from the notice of progress before the last, as the last may have overtaken a change. It never resumes in another store, which it tells by etcd's cluster id.
+A server's renewal carried its inventory twice through Raft's log every 5 s, to compare and to put. It now compares the revision.
+
+`Directory::holders` was left alone: it grows with the servers, and with neither the catalog nor their square.
