@@ -66,6 +66,13 @@ def test_viewers_play_on_when_a_server_and_then_an_access_node_are_killed(tmp_pa
     kvod("check", tmp_path)
 
 
+def test_nodes_whose_film_goes_by_several_threads_break_no_promise(tmp_path):
+    scenario = scenario_with(tmp_path, dict(at_s=7, for_s=4, kind="kill", target="access:busiest"))
+    kvod("run", scenario, "--out", tmp_path, *settings("cluster.lanes=2"))
+    assert set(report(tmp_path)["violations"].values()) == {0}
+    assert len(history(tmp_path, "moved")) >= 10
+
+
 def test_cuts_and_lost_disks_bite_and_break_no_promise(tmp_path):
     scenario = scenario_with(
         tmp_path,

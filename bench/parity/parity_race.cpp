@@ -10,9 +10,9 @@
 
 #include "base/core/error.h"
 #include "lab/line/line.h"
+#include "protocol/transport/lane/parity_level.h"
 #include "protocol/transport/parity.h"
 #include "protocol/transport/partial_block.h"
-#include "protocol/transport/send/parity_level.h"
 
 namespace kvod::transport {
 namespace {

@@ -76,25 +76,23 @@ class HostTest : public testing::Test {
 
 TEST_F(HostTest, HostsThatHaveVanishedCostTheOthersNothing) {
   if (!is_inside()) return;
-  for (const int workers : {0, 1}) {
-    Udp node_udp(loop, {.send_workers = workers, .sends_to_many = true});
-    Udp box_udp(loop, {});
-    Counter node(node_udp);
-    Counter box(box_udp);
-    for (std::uint32_t round = 1; round <= 4; ++round) {
-      for (std::uint32_t host = 0; host < 120; ++host) {
-        node.port.send({kHere.ip + 256 * (1 + workers) + host, 7000}, train);
-      }
-      node.port.send(box.port.address(), train);
-      ASSERT_TRUE(comes_true([&] { return box.heard == round * train.packets(); }));
+  Udp node_udp(loop, {.sends_to_many = true});
+  Udp box_udp(loop, {});
+  Counter node(node_udp);
+  Counter box(box_udp);
+  for (std::uint32_t round = 1; round <= 4; ++round) {
+    for (std::uint32_t host = 0; host < 120; ++host) {
+      node.port.send({kHere.ip + 256 + host, 7000}, train);
     }
-    EXPECT_EQ(node_udp.counters().send_drops, 0);
-    // Had a send waited for room, ARP would have given up by now.
-    run("! ip neighbor show | grep FAILED");
-
-    for (int i = 0; i < 20; ++i) Port(box_udp, kHere).send(node.port.address(), Bytes{1});
-    EXPECT_TRUE(comes_true([&] { return node.heard == 20; })) << "none goes to a send-only socket";
+    node.port.send(box.port.address(), train);
+    ASSERT_TRUE(comes_true([&] { return box.heard == round * train.packets(); }));
   }
+  EXPECT_EQ(node_udp.counters().send_drops, 0);
+  // Had a send waited for room, ARP would have given up by now.
+  run("! ip neighbor show | grep FAILED");
+
+  for (int i = 0; i < 20; ++i) Port(box_udp, kHere).send(node.port.address(), Bytes{1});
+  EXPECT_TRUE(comes_true([&] { return node.heard == 20; })) << "none goes to a send-only socket";
 }
 
 TEST_F(HostTest, AClosedPortsErrorsCostTheOthersNothing) {
@@ -130,7 +128,6 @@ TEST_F(HostTest, MulticastComesBackOnAnInterfaceThatIsMadeAgain) {
   if (!is_inside()) return;
   const UdpOptions named{.join_interface = "near",
                          .send_interface = "near",
-                         .send_workers = 1,
                          .receive_workers = 1,
                          .join_worker = true,
                          .sends_to_many = true};

@@ -36,11 +36,11 @@ void Port::share_film() { state_->shares_film = true; }
 void Port::listen_through(wire::Inlet& inlet) { state_->inlet = &inlet; }
 
 void Port::send(Address to, ByteView datagram) {
-  state_->udp.send(*state_->send_sockets, to, datagram);
+  state_->udp.send(state_->send_sockets, to, datagram);
 }
 
 void Port::send(Address to, wire::Train train) {
-  state_->udp.send(state_->send_sockets, to, std::move(train));
+  state_->udp.send(state_->send_sockets, to, train);
 }
 
 void Port::join(Address group, Address source) { state_->udp.join({group, source.ip}, *state_); }
@@ -56,7 +56,7 @@ Port::State::State(Udp::State& udp, Address address)
     : udp(udp),
       lanes(std::make_shared<std::vector<Socket>>(open_lanes(address, udp.options))),
       address(bound_address(lanes->front().fd)),
-      send_sockets(std::make_shared<SendSockets>(lanes, udp.options)),
+      send_sockets(lanes, udp.options),
       timer(udp.loop, [this](Time now) { wake(now); }),
       arriving_(udp.loop, [this](Time now, const Delivery& delivery) { deliver(now, delivery); }) {
   for (Socket& socket : *lanes) {

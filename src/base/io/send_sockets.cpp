@@ -11,22 +11,18 @@ constexpr int kTries = 4;
 }  // namespace
 
 SendSockets::SendSockets(Lanes lanes, const UdpOptions& options)
-    : lanes_(std::move(lanes)),
-      address_(bound_address(lanes_->front().fd)),
-      options_(options),
-      slots_(1 + options.send_workers) {
+    : lanes_(std::move(lanes)), address_(bound_address(lanes_->front().fd)), options_(options) {
   if (!options.sends_to_many) return;
-  for (Slot& slot : slots_) slot.own = open_send_only(address_, options);
+  own_ = open_send_only(address_, options);
   steer(lanes_->front(), options.lanes);
 }
 
-int SendSockets::send(std::size_t thread, std::span<mmsghdr> messages, int flags) {
-  Slot& slot = slots_[thread];
+int SendSockets::send(std::span<mmsghdr> messages, int flags) {
   for (int tries = 1;; ++tries) {
     const int sent =
-        sendmmsg(socket_of(slot).get(), messages.data(), messages.size(), flags | MSG_DONTWAIT);
+        sendmmsg(socket().get(), messages.data(), messages.size(), flags | MSG_DONTWAIT);
     if (sent >= 0 || errno == ENOBUFS || errno == EIO || tries == kTries) return sent;
-    if (errno == EAGAIN && !renew(slot)) return -1;
+    if (errno == EAGAIN && !renew()) return -1;
   }
 }
 
@@ -36,25 +32,25 @@ bool SendSockets::may_lend(const void* bytes) const {
          options_.lends_from->holds(bytes);
 }
 
-bool SendSockets::lend(std::size_t thread, mmsghdr message) {
-  Slot& slot = slots_[thread];
+bool SendSockets::lend(mmsghdr message) {
   message.msg_hdr.msg_iovlen = 0;
-  return slot.lender.load(*message.msg_hdr.msg_iov) && send(thread, {&message, 1}, MSG_MORE) == 1 &&
-         slot.lender.unload(slot.own);
+  return lender_.load(*message.msg_hdr.msg_iov) && send({&message, 1}, MSG_MORE) == 1 &&
+         lender_.unload(own_);
 }
 
-const os::Descriptor& SendSockets::socket_of(Slot& slot) {
-  const os::Descriptor& fd = options_.sends_to_many ? slot.own : lanes_->front().fd;
-  const int interface = interface_;
-  if (slot.interface != interface && send_multicast_on(fd, interface)) slot.interface = interface;
+const os::Descriptor& SendSockets::socket() {
+  const os::Descriptor& fd = options_.sends_to_many ? own_ : lanes_->front().fd;
+  if (interface_given_ != interface_ && send_multicast_on(fd, interface_)) {
+    interface_given_ = interface_;
+  }
   return fd;
 }
 
-bool SendSockets::renew(Slot& slot) const {
+bool SendSockets::renew() {
   if (!options_.sends_to_many) return false;
   try {
-    slot.own = open_send_only(address_, options_);
-    slot.interface = 0;
+    own_ = open_send_only(address_, options_);
+    interface_given_ = 0;
     return true;
   } catch (const Error&) {
     return false;

@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include <atomic>
 #include <memory>
 #include <span>
 #include <vector>
@@ -12,10 +11,11 @@
 
 namespace kvod::io {
 
-// A port's sockets, which stay open until its last queued train has left.
+// A port's sockets.
 using Lanes = std::shared_ptr<std::vector<Socket>>;
 
-// The way out of one port. No send waits, and no destination can cost another its datagrams.
+// The way out of one port, for one thread. No send waits, and no destination can cost another its
+// datagrams.
 //
 // Linux charges a packet to its socket until it has left the machine, and one for a host that has
 // vanished waits 3 s for an answer to ARP. A few dozen such hosts fill any socket. So a port that
@@ -28,28 +28,24 @@ class SendSockets {
   Address address() const { return address_; }
   void multicast_on(int interface) { interface_ = interface; }
 
-  // As sendmmsg. `thread` is 0 for the loop, and from 1 for its send workers.
-  int send(std::size_t thread, std::span<mmsghdr> messages, int flags = 0);
+  // As sendmmsg.
+  int send(std::span<mmsghdr> messages, int flags = 0);
   // Whether these bytes may go by `lend`.
   bool may_lend(const void* bytes) const;
   // Sends a message of one piece without copying it. False if it is still to be sent.
-  bool lend(std::size_t thread, mmsghdr message);
+  bool lend(mmsghdr message);
 
  private:
-  struct Slot {
-    os::Descriptor own;  // if it has none, it uses the first lane
-    int interface = 0;   // that its socket was last given
-    Lender lender;
-  };
-
-  const os::Descriptor& socket_of(Slot& slot);
-  bool renew(Slot& slot) const;
+  const os::Descriptor& socket();
+  bool renew();
 
   Lanes lanes_;
   Address address_;
   UdpOptions options_;
-  std::atomic<int> interface_ = 0;
-  std::vector<Slot> slots_;
+  os::Descriptor own_;  // if it has none, it uses the port's first
+  int interface_ = 0;
+  int interface_given_ = 0;  // to the socket
+  Lender lender_;
 };
 
 }  // namespace kvod::io

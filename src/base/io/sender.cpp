@@ -1,100 +1,112 @@
 #include "base/io/sender.h"
 
-#include <condition_variable>
-#include <thread>
+#include <netinet/udp.h>
 
-#include "base/core/random.h"
-#include "base/io/send_batch.h"
+#include <algorithm>
+#include <cstring>
 
 namespace kvod::io {
 namespace {
 
-// Trains for one worker. Waking it costs the loop and the worker more than sending a few does. A
-// long turn of the loop hands them over in parts, so that the workers are not left idle.
-constexpr std::size_t kWorthWaking = 5;
-constexpr std::size_t kMostGathered = 48;
-// For each worker: about a third of a second at 13 Gbit/s. Receivers fetch what is dropped.
-constexpr std::size_t kMostQueuedPackets = 400'000;
+constexpr std::size_t kMaxSegments = 64;          // UDP_MAX_SEGMENTS before Linux 6.9
+constexpr std::size_t kMaxMessageBytes = 65'507;  // what one IPv4 packet holds of UDP payload
+// Lending takes three calls, so a shorter message is cheaper to copy.
+constexpr std::size_t kWorthLending = 20'000;
 
-}  // namespace
+iovec piece_of(ByteView bytes) { return {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}; }
 
-class Sender::Worker {
+// Up to 64 KiB of a train's datagrams, for one call.
+class Message {
  public:
-  Worker(SendTally& tally, std::size_t thread)
-      : tally_(tally), batch_(tally, thread), thread_([this] { run(); }) {}
-
-  ~Worker() {
-    {
-      const std::lock_guard lock(mutex_);
-      stopping_ = true;
+  Message(Address to, const wire::Train& train, const std::optional<relay::Detour>& detour,
+          std::size_t first)
+      : to_(to_sockaddr(detour ? detour->relay : to)),
+        stride_(train.block->shape().datagram() + (detour ? relay::kHeaderBytes : 0)),
+        datagrams_(std::min({train.packets() - first, kMaxSegments, kMaxMessageBytes / stride_})) {
+    std::span slots(train.slots);
+    if (!slots.empty()) slots = slots.subspan(first, datagrams_);
+    const auto skips = [](wire::PacketIndex one, wire::PacketIndex next) {
+      return next != one + 1;
+    };
+    if (!detour && std::ranges::adjacent_find(slots, skips) == slots.end()) {
+      const std::size_t from = slots.empty() ? first : slots.front();
+      pieces_[size_++] = piece_of(train.block->datagrams().subspan(from * stride_, bytes()));
+      return;
     }
-    wakeup_.notify_one();
+    for (std::size_t i = 0; i < datagrams_; ++i) {
+      if (detour) pieces_[size_++] = piece_of(detour->prefix);
+      pieces_[size_++] = piece_of(train.block->datagram(slots.empty() ? first + i : slots[i]));
+    }
   }
 
-  // It has sent all that it was given.
-  bool is_idle() const { return idle_; }
+  Address to() const { return to_address(to_); }
+  std::size_t datagrams() const { return datagrams_; }
+  std::size_t bytes() const { return datagrams_ * stride_; }
 
-  void take(std::vector<Departure>& departures) {
-    {
-      const std::lock_guard lock(mutex_);
-      idle_ = false;
-      for (Departure& departure : departures) {
-        const std::size_t packets = departure.train.packets();
-        if (queued_packets_ + packets > kMostQueuedPackets) {
-          tally_.drops.add({departure.to, ENOBUFS}, packets);
-          departure.stamp(Loop::now());
-          continue;
-        }
-        queued_packets_ += packets;
-        queue_.push_back(std::move(departure));
-      }
-    }
-    wakeup_.notify_one();
+  // Each is false, with errno, if the message is still to be sent.
+  bool lend(SendSockets& sockets) {
+    return pieces_.front().iov_len >= kWorthLending && sockets.may_lend(pieces_.front().iov_base) &&
+           sockets.lend(segmented());
+  }
+  bool copy(SendSockets& sockets) {
+    mmsghdr header = segmented();
+    return sockets.send({&header, 1}) == 1 || (errno == EIO && copy_unsegmented(sockets));
   }
 
  private:
-  void run() {
-    pthread_setname_np(pthread_self(), "kvod-send");
-    for (std::vector<Departure> departures; next(departures); departures.clear()) {
-      batch_.send(departures);
+  mmsghdr header_for(iovec* pieces, std::size_t count) {
+    return {{.msg_name = &to_, .msg_namelen = sizeof to_, .msg_iov = pieces, .msg_iovlen = count}};
+  }
+
+  mmsghdr segmented() {
+    mmsghdr header = header_for(pieces_.data(), size_);
+    header.msg_hdr.msg_control = control_.data();
+    header.msg_hdr.msg_controllen = control_.size();
+    const auto stride = static_cast<std::uint16_t>(stride_);
+    cmsghdr* segment = CMSG_FIRSTHDR(&header.msg_hdr);
+    segment->cmsg_len = CMSG_LEN(sizeof stride);
+    segment->cmsg_level = SOL_UDP;
+    segment->cmsg_type = UDP_SEGMENT;
+    std::memcpy(CMSG_DATA(segment), &stride, sizeof stride);
+    return header;
+  }
+
+  // Before Linux 6.11, an interface without transmit checksum offload refuses UDP_SEGMENT.
+  bool copy_unsegmented(SendSockets& sockets) {
+    if (size_ == 1) {
+      auto* const start = static_cast<char*>(pieces_.front().iov_base);
+      for (size_ = 0; size_ < datagrams_; ++size_)
+        pieces_[size_] = {start + size_ * stride_, stride_};
     }
+    const std::size_t pieces_each = size_ / datagrams_;
+    std::array<mmsghdr, kMaxSegments> singles;
+    for (std::size_t i = 0; i < datagrams_; ++i) {
+      singles[i] = header_for(&pieces_[i * pieces_each], pieces_each);
+    }
+    for (auto left = std::span(singles).first(datagrams_); !left.empty();) {
+      const int sent = sockets.send(left);
+      if (sent < 0) return false;
+      left = left.subspan(sent);
+    }
+    return true;
   }
 
-  bool next(std::vector<Departure>& departures) {
-    std::unique_lock lock(mutex_);
-    idle_ = queue_.empty();
-    wakeup_.wait(lock, [this] { return stopping_ || !queue_.empty(); });
-    departures.swap(queue_);
-    queued_packets_ = 0;
-    return !departures.empty();
-  }
-
-  SendTally& tally_;
-  SendBatch batch_;
-  std::mutex mutex_;
-  std::condition_variable wakeup_;
-  std::vector<Departure> queue_;
-  std::size_t queued_packets_ = 0;
-  std::atomic<bool> idle_ = true;
-  bool stopping_ = false;
-  std::jthread thread_;
+  sockaddr_in to_;
+  std::size_t stride_;
+  std::size_t datagrams_;
+  std::array<iovec, 2 * kMaxSegments> pieces_;
+  std::size_t size_ = 0;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control_{};
 };
 
-Sender::Sender(Loop& loop, int workers)
-    : gathered_(workers), hand_over_timer_(loop, [this](Time) { hand_over(); }) {
-  for (int i = 0; i < workers; ++i) {
-    workers_.push_back(std::make_unique<Worker>(tally_, 1 + i));
-  }
-}
-
-Sender::~Sender() { hand_over(); }
+}  // namespace
 
 void Sender::send(SendSockets& sockets, Address to, ByteView datagram) {
   sockaddr_in name = to_sockaddr(to);
   iovec bytes = piece_of(datagram);
   mmsghdr message{
       {.msg_name = &name, .msg_namelen = sizeof name, .msg_iov = &bytes, .msg_iovlen = 1}};
-  if (sockets.send(0, {&message, 1}) < 0) {
+  if (sockets.send({&message, 1}) < 0) {
     tally_.drops.add({to, errno});
     return;
   }
@@ -102,35 +114,22 @@ void Sender::send(SendSockets& sockets, Address to, ByteView datagram) {
   tally_.bytes += datagram.size();
 }
 
-void Sender::send(Departure departure) {
-  departure.stamp(kNever);
-  if (workers_.empty()) {
-    SendBatch(tally_, 0).send({&departure, 1});
-    return;
+void Sender::send(SendSockets& sockets, Address to, const wire::Train& train,
+                  const std::optional<relay::Detour>& detour) {
+  for (std::size_t first = 0; first < train.packets();) {
+    Message message(to, train, detour, first);
+    first += message.datagrams();
+    if (message.lend(sockets)) {
+      tally_.lent += message.datagrams();
+    } else if (!message.copy(sockets)) {
+      tally_.drops.add({message.to(), errno}, message.datagrams());
+      continue;
+    }
+    tally_.datagrams += message.datagrams();
+    tally_.bytes += message.bytes();
+    tally_.usage.count(train.purpose,
+                       train.payload_bytes() * message.datagrams() / train.packets());
   }
-  const std::size_t worker =
-      mix(std::uint64_t{departure.to.ip} << 16 | departure.to.port) % workers_.size();
-  gathered_[worker].push_back(std::move(departure));
-  if (gathered_[worker].size() == kMostGathered) {
-    hand_over(worker);
-  } else {
-    hand_over_timer_.set(Time());
-  }
-}
-
-void Sender::hand_over() {
-  for (std::size_t worker = 0; worker < workers_.size(); ++worker) hand_over(worker);
-}
-
-void Sender::hand_over(std::size_t worker) {
-  std::vector<Departure>& departures = gathered_[worker];
-  if (departures.empty()) return;
-  if (departures.size() < kWorthWaking && workers_[worker]->is_idle()) {
-    SendBatch(tally_, 0).send(departures);
-  } else {
-    workers_[worker]->take(departures);
-  }
-  departures.clear();
 }
 
 }  // namespace kvod::io

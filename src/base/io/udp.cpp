@@ -30,7 +30,6 @@ Udp::State::State(Loop& loop, UdpOptions options)
       joiner(this->options.join_worker ? std::make_unique<Joiner>() : nullptr),
       receiver(this->options.gro),
       receive_workers(loop, this->options.receive_workers),
-      sender(loop, this->options.send_workers),
       interfaces_(loop, [this](Time now) { mend_memberships(now); }),
       mend_timer_(loop, [this](Time now) { mend_memberships(now); }) {}
 
@@ -57,9 +56,8 @@ std::optional<relay::Detour> Udp::State::route(SendSockets& sockets, Address to)
   return std::nullopt;
 }
 
-void Udp::State::send(std::shared_ptr<SendSockets> sockets, Address to, wire::Train train) {
-  const std::optional<relay::Detour> way = route(*sockets, to);
-  sender.send({std::move(sockets), to, std::move(train), way});
+void Udp::State::send(SendSockets& sockets, Address to, const wire::Train& train) {
+  sender.send(sockets, to, train, route(sockets, to));
 }
 
 void Udp::State::send(SendSockets& sockets, Address to, ByteView datagram) {

@@ -30,7 +30,6 @@ struct UdpOptions {
   int dscp = 0;
   bool gro = true;
   bool stamp_arrivals = false;  // the kernel times all arrivals, and not only the control lanes
-  int send_workers = 0;         // none: trains leave from the loop's own thread
   // Threads that read the groups and the media lanes, and copy film into blocks. None: the loop
   // does.
   int receive_workers = 0;
@@ -55,14 +54,14 @@ struct UdpCounters {
   std::uint64_t datagrams_lent = 0;     // of those, the ones that were not copied
   std::uint64_t bytes_sent = 0;         // whole datagrams, without IP and UDP headers
   std::uint64_t receive_overflows = 0;  // trains and datagrams that a full socket buffer lost
-  std::uint64_t send_drops = 0;         // the kernel refused them, or a queue was full
+  std::uint64_t send_drops = 0;         // the kernel refused them
   std::uint64_t join_failures = 0;
   std::uint64_t groups = 0;  // joined now
   Refusal last_send_drop;
   Refusal last_join_failure;
 };
 
-// The UDP path that all the ports on one loop share: send workers, receive buffers, and one socket
+// The UDP path that all the ports on one loop share: counters, receive buffers, and one socket
 // for each joined group, whose datagrams go to every port that is a member. It outlives its ports.
 class Udp {
  public:
@@ -78,6 +77,7 @@ class Udp {
   std::deque<Usage> take_usage();
 
  private:
+  friend class LanePort;
   friend class Port;
   class State;
   std::unique_ptr<State> state_;
@@ -126,6 +126,7 @@ class Port final : public wire::Network {
   Time caught_up_at(Time now) const override;
 
  private:
+  friend class LanePort;
   friend class Udp;
   class State;
   std::unique_ptr<State> state_;

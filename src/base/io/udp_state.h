@@ -26,7 +26,8 @@ class Udp::State {
 
   void open_overlay(Udp& udp);
   void send(SendSockets& sockets, Address to, ByteView datagram);
-  void send(std::shared_ptr<SendSockets> sockets, Address to, wire::Train train);
+  void send(SendSockets& sockets, Address to, const wire::Train& train);
+  relay::Detour detour(Address group) { return overlay_->detour(group); }  // if it has relays
   void read_unicast(Time now, Socket& socket, Port::State& port);
   void join(Channel channel, Port::State& port);
   void leave(Address group, Port::State& port);
@@ -90,7 +91,7 @@ class Port::State {
   wire::Inlet* inlet = nullptr;
   const Lanes lanes;
   const Address address;
-  const std::shared_ptr<SendSockets> send_sockets;
+  SendSockets send_sockets;
   wire::Endpoint* endpoint = nullptr;
   Timer timer;
   bool among_many = false;

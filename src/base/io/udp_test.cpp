@@ -17,8 +17,8 @@
 namespace kvod::io {
 
 void PrintTo(const UdpOptions& options, std::ostream* out) {
-  *out << "gro_" << options.gro << "_workers_" << options.send_workers << "_"
-       << options.receive_workers << (options.sends_to_many ? "_many" : "");
+  *out << "gro_" << options.gro << "_workers_" << options.receive_workers
+       << (options.sends_to_many ? "_many" : "");
 }
 
 namespace {
@@ -79,7 +79,7 @@ TEST_P(UdpPathTest, CarriesWholeBlocksAndChosenSlotsIntactAndInOrder) {
 INSTANTIATE_TEST_SUITE_P(
     Options, UdpPathTest,
     testing::Values(UdpOptions{}, UdpOptions{.gro = false},
-                    UdpOptions{.send_workers = 3, .lanes = 8, .sends_to_many = true},
+                    UdpOptions{.lanes = 8, .sends_to_many = true},
                     UdpOptions{.sends_to_many = true}, UdpOptions{.receive_workers = 2, .lanes = 8},
                     UdpOptions{.gro = false, .receive_workers = 1, .lanes = 3}));
 
@@ -87,7 +87,7 @@ TEST_F(UdpTest, LongTrainsOfThePoolGoUncopiedAndInOrderAmongTheRest) {
   const wire::BlockRef on_heap = make_block(50'000);
   const BlockPool pool(1 << 20, false);
   const wire::BlockRef pooled = make_block(70'000);
-  Udp node(loop, {.send_workers = 1, .sends_to_many = true, .lends_from = &pool});
+  Udp node(loop, {.sends_to_many = true, .lends_from = &pool});
   Listener sender(node);
   Listener receiver(udp);
   const Address to = receiver.port.address();

@@ -16,7 +16,7 @@ class BoxLine final : public EmulatedPort {
   void send(Address to, ByteView datagram) override {
     const auto batch = line::Batch::at_once(io::Loop::now(), 1, datagram.size(), false);
     for (const wire::Arrival& arrival : outbound_.carry(batch)) {
-      send_at(arrival.at, {}, to, datagram);
+      departures().send_at(arrival.at, {}, to, datagram);
     }
   }
   void send(Address /*to*/, wire::Train /*train*/) override {

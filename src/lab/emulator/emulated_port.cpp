@@ -6,7 +6,7 @@ EmulatedPort::EmulatedPort(io::Loop& loop, io::Port& port, const line::Impairmen
     : port_(port),
       impairment_(impairment),
       leaving_(loop, [this](Time now, Address& group) { end_flow(now, group); }),
-      held_(loop, [this](Time, Held& held) { release(held); }) {
+      departures_(loop, port) {
   port.listen_through(*this);
 }
 
@@ -42,25 +42,6 @@ wire::Arrivals EmulatedPort::admit(const Offer& offer) {
   if (joined->second.is_wanted(offer.at)) return arrive(offer);
   arrive_unwanted(offer);
   return {};
-}
-
-bool EmulatedPort::may_leave_now(Time at, Duration slack) const {
-  return held_.next() > at && at <= io::Loop::now() + slack;
-}
-
-void EmulatedPort::send_at(Time at, Duration slack, Address to, ByteView datagram) {
-  if (may_leave_now(at, slack)) return port_.send(to, datagram);
-  held_.add(at, {to, Bytes(datagram.begin(), datagram.end())});
-}
-
-void EmulatedPort::send_at(Time at, Duration slack, Address to, wire::Train train) {
-  if (may_leave_now(at, slack)) return port_.send(to, std::move(train));
-  held_.add(at, {to, {}, std::move(train)});
-}
-
-void EmulatedPort::release(Held& held) {
-  held.train.block ? port_.send(held.to, std::move(held.train))
-                   : port_.send(held.to, held.datagram);
 }
 
 }  // namespace kvod::emulator

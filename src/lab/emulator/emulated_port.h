@@ -4,6 +4,7 @@
 
 #include "base/io/schedule.h"
 #include "base/io/udp.h"
+#include "lab/emulator/departures.h"
 #include "lab/line/line.h"
 
 namespace kvod::emulator {
@@ -30,27 +31,17 @@ class EmulatedPort : public wire::Network, private wire::Inlet {
   virtual void arrive_unwanted(const Offer& /*offer*/) {}
 
   void send_now(Address to, ByteView datagram) { port_.send(to, datagram); }
-  // A wait that is shorter than `slack` is skipped, unless that would overtake something.
-  void send_at(Time at, Duration slack, Address to, ByteView datagram);
-  void send_at(Time at, Duration slack, Address to, wire::Train train);
+  Departures& departures() { return departures_; }
 
  private:
-  struct Held {
-    Address to;
-    Bytes datagram;
-    wire::Train train;
-  };
-
   wire::Arrivals admit(const Offer& offer) final;
-  bool may_leave_now(Time at, Duration slack) const;
-  void release(Held& held);
   void end_flow(Time now, Address group);
 
   io::Port& port_;
   line::Impairment impairment_;
   absl::flat_hash_map<Address, line::Membership> groups_;
   io::Schedule<Address> leaving_;
-  io::Schedule<Held> held_;
+  Departures departures_;
   std::uint64_t joins_ = 0;
 };
 

@@ -25,34 +25,82 @@ NodeLink::NodeLink(io::Loop& loop, io::Port& port, line::Link link,
                    absl::flat_hash_map<Address, lab::Role> nodes)
     : EmulatedPort(loop, port, link.core()), link_(std::move(link)), nodes_(std::move(nodes)) {}
 
-void NodeLink::send(Address to, ByteView datagram) {
-  const line::Batch left =
-      link_.send(line::Batch::at_once(io::Loop::now(), 1, datagram.size(), false), role_of(to));
-  if (left.datagrams == 0) return;
-  // What is held leaves as late as this process runs, and a sound link must not seem slow for that.
-  link_.is_narrowed() ? send_at(left.from, kShortestHold, to, datagram) : send_now(to, datagram);
+class NodeLink::Lane final : public wire::Network {
+ public:
+  Lane(NodeLink& link, io::Loop& loop, wire::Network& lane)
+      : link_(link), lane_(lane), departures_(loop, lane) {}
+
+  void send(Address to, wire::Train train) override {
+    link_.pass(departures_, to, std::move(train));
+  }
+  void send(Address to, ByteView datagram) override { lane_.send(to, datagram); }
+  void join(Address group, Address source) override { lane_.join(group, source); }
+  void leave(Address group) override { lane_.leave(group); }
+  Time departure(Time now) const override { return lane_.departure(now); }
+
+ private:
+  NodeLink& link_;
+  wire::Network& lane_;
+  Departures departures_;
+};
+
+std::unique_ptr<wire::Network> NodeLink::wrap_lane(io::Loop& loop, wire::Network& lane) {
+  return std::make_unique<Lane>(*this, loop, lane);
 }
 
-void NodeLink::send(Address to, wire::Train train) {
+void NodeLink::impose(std::size_t id, const line::LinkFault& fault) {
+  const std::lock_guard lock(mutex_);
+  link_.impose(id, fault);
+}
+
+void NodeLink::lift(std::size_t id) {
+  const std::lock_guard lock(mutex_);
+  link_.lift(id);
+}
+
+absl::flat_hash_set<std::uint64_t> NodeLink::take_titles() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(titles_, {});
+}
+
+void NodeLink::send(Address to, ByteView datagram) {
+  std::unique_lock lock(mutex_);
+  const line::Batch left =
+      link_.send(line::Batch::at_once(io::Loop::now(), 1, datagram.size(), false), role_of(to));
+  const bool is_narrowed = link_.is_narrowed();
+  lock.unlock();
+  if (left.datagrams == 0) return;
+  // What is held leaves as late as this process runs, and a sound link must not seem slow for that.
+  is_narrowed ? departures().send_at(left.from, kShortestHold, to, datagram)
+              : send_now(to, datagram);
+}
+
+void NodeLink::send(Address to, wire::Train train) { pass(departures(), to, std::move(train)); }
+
+void NodeLink::pass(Departures& way_out, Address to, wire::Train train) {
   sent_.count(train.purpose, train.payload_bytes());
-  if (link_.role() == lab::Role::kServer) titles_.insert(raw(train.block->name().title));
-  const Time now = io::Loop::now();
   const std::size_t packets = train.packets();
   const std::size_t bytes = train.block->shape().datagram();
+  const std::optional<lab::Role> role = role_of(to);
   for (std::size_t first = 0; first < packets; first += wire::kMaxBatch) {
     const std::size_t count = std::min(packets - first, wire::kMaxBatch);
-    const line::Batch left = link_.send(line::Batch::at_once(now, count, bytes, true), role_of(to));
+    std::unique_lock lock(mutex_);
+    if (link_.role() == lab::Role::kServer) titles_.insert(raw(train.block->name().title));
+    const line::Batch left =
+        link_.send(line::Batch::at_once(io::Loop::now(), count, bytes, true), role);
+    lock.unlock();
     if (std::cmp_equal(std::popcount(left.datagrams), packets)) {
-      return send_at(left.from, kShortestHold, to, std::move(train));
+      return way_out.send_at(left.from, kShortestHold, to, std::move(train));
     }
     if (left.datagrams != 0) {
-      send_at(left.from, kShortestHold, to, part_of(train, first, left.datagrams));
+      way_out.send_at(left.from, kShortestHold, to, part_of(train, first, left.datagrams));
     }
   }
 }
 
 wire::Arrivals NodeLink::arrive(const Offer& offer) {
   if (deaf_to_.contains(offer.from.ip)) return {};
+  const std::lock_guard lock(mutex_);
   return link_.hear(line::Batch::of(offer), role_of(offer.from).value_or(lab::Role::kBoxes),
                     offer.group.has_value());
 }

@@ -47,7 +47,6 @@ void wake_less_if_thin(cluster::Cluster& cluster) {
   constexpr double kThinKbps = 1'000'000;
   constexpr std::size_t kFewNodes = 12;
   if (cluster.budgets.kbps_of(cluster::Role::kAccess) >= kThinKbps) return;
-  cluster.send_workers = 1;
   cluster.receive_workers = 1;
   if (cluster.streaming_nodes().size() <= kFewNodes) return;
   cluster.receive_workers = 0;
@@ -105,6 +104,7 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
   deal(cluster::Role::kServer, machines.servers, spec.servers);
   deal(cluster::Role::kAccess, machines.access, spec.access_nodes);
   deal(cluster::Role::kRelay, machines.relays, machines.relays.size());
+  cluster.lanes = spec.lanes;
   wake_less_if_thin(cluster);
   return cluster;
 }

@@ -69,6 +69,9 @@ class TestBench final : public daemon::Harness {
   }
 
   wire::Network& network() override { return link_; }
+  std::unique_ptr<wire::Network> wrap_lane(io::Loop& loop, wire::Network& lane) override {
+    return link_.wrap_lane(loop, lane);
+  }
   media::Shelf& wrap(media::Shelf& shelf) override { return shelf_.emplace(loop_, shelf); }
 
   void sample(Seconds buffered) override {
@@ -95,9 +98,9 @@ class TestBench final : public daemon::Harness {
   void follow_faults_file() {
     const Afflictions before = std::exchange(afflictions_, Afflictions::load(faults_file_));
     for (const auto& [id, fault] : before.links) {
-      if (!afflictions_.links.contains(id)) link_.link().lift(id);
+      if (!afflictions_.links.contains(id)) link_.lift(id);
     }
-    for (const auto& [id, fault] : afflictions_.links) link_.link().impose(id, fault);
+    for (const auto& [id, fault] : afflictions_.links) link_.impose(id, fault);
     Seconds slowest = 0;
     for (const auto& [id, read_time] : afflictions_.read_times) {
       slowest = std::max(slowest, read_time);

@@ -30,6 +30,7 @@ ClusterSpec read_cluster(Table table) {
           table.number("box_buffer_s", kLeastBoxBuffer, kMostBoxBuffer, friday.box_buffer),
       .flash = table.number("flash_s", 0, 1e10, friday.flash),
   };
+  if (table.has("lanes")) cluster.lanes = static_cast<int>(table.integer("lanes", 0, 64));
   if (table.has("cpu_speed")) cluster.cpu_speed = table.number("cpu_speed", 0.001, 1000);
   if (table.has("hub_size")) {
     cluster.hub_size = static_cast<int>(table.integer("hub_size", 1, kMostNodes));

@@ -39,6 +39,7 @@ struct ClusterSpec {
   Seconds box_buffer = 44;
   Seconds flash = 0;                // of film, on each access node
   int hub_size = 0;                 // 0: all the access nodes are one hub
+  std::optional<int> lanes;         // of each server and access node; absent: as its budget needs
   std::optional<double> cpu_speed;  // of each simulated node; absent: infinite
 
   // Boxes reach only the nodes that are in the same hub as their home.

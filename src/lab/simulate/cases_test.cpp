@@ -41,6 +41,20 @@ TEST_P(Case, KeepsThePromises) {
   EXPECT_TRUE(results.met) << results.text;
 }
 
+// The seed decides how the messages of a node's threads cross.
+TEST(Lanes, KeepThePromisesAndReplay) {
+  std::vector<std::string> histories;
+  for (const char* lanes : {"cluster.lanes=3", "cluster.lanes=3", "cluster.lanes=1"}) {
+    const Scratch scratch;
+    const Scenario scenario = load_scenario(kFolder / "hard/lossy-failover.toml", {lanes});
+    const Report report = simulate(scenario, scratch.path());
+    EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+    histories.push_back(scratch.history_text());
+  }
+  EXPECT_TRUE(histories[0] == histories[1]);
+  EXPECT_FALSE(histories[0] == histories[2]);
+}
+
 INSTANTIATE_TEST_SUITE_P(OldBugs, Case, testing::ValuesIn(files_in("old-bugs")), name_of_case);
 INSTANTIATE_TEST_SUITE_P(Hard, Case, testing::ValuesIn(files_in("hard")), name_of_case);
 

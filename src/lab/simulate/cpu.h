@@ -29,6 +29,7 @@ class Cpu {
   // While several faults slow it, the worst counts.
   std::multiset<double> shares_left;
 
+  double speed() const { return speed_; }
   void charge_message(Time now);
   void charge_packets(Time now, const wire::Block& block, std::size_t packets);
   Time free_at() const { return free_at_; }

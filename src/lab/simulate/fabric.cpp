@@ -22,8 +22,8 @@ Lane Port::Parcel::lane() const {
   return kind == wire::Kind::kSession ? Lane::kBoxes : Lane::kFilm;
 }
 
-void Port::charge(const Parcel& parcel, std::size_t datagrams) {
-  Cpu* const cpu = host_.cpu();
+void Port::charge(Host& thread, const Parcel& parcel, std::size_t datagrams) {
+  Cpu* const cpu = thread.cpu();
   if (cpu == nullptr) return;
   const Time now = fabric_.scheduler_.now();
   parcel.train.block ? cpu->charge_packets(now, *parcel.train.block, datagrams)
@@ -34,18 +34,20 @@ void Port::send(Address to, ByteView datagram) {
   ensure(datagram.size() <= wire::kMaxDatagram, "a datagram fits the MTU");
   const auto parcel = std::make_shared<Parcel>(address_);
   parcel->datagram.assign(datagram.begin(), datagram.end());
+  charge(host_, *parcel, 1);
   dispatch(to, parcel);
 }
 
-void Port::send(Address to, wire::Train train) {
+void Port::send(Address to, wire::Train train, Host& thread) {
   traffic_[train.purpose] += train.payload_bytes();
-  dispatch(to, std::make_shared<Parcel>(address_, Bytes(), std::move(train)));
+  const auto parcel = std::make_shared<Parcel>(address_, Bytes(), std::move(train));
+  charge(thread, *parcel, parcel->count());
+  dispatch(to, parcel);
 }
 
 // A line's queue must meet batches in the order in which they reach it, whoever sent them. So one
 // that has to wait for its link waits here. Nodes queue nothing that they hear.
 void Port::dispatch(Address to, const std::shared_ptr<const Parcel>& parcel) {
-  charge(*parcel, parcel->count());
   const auto found = fabric_.ports_.find(to);
   Port* const receiver = found == fabric_.ports_.end() ? nullptr : found->second;
   const std::optional<Role> role =
@@ -83,7 +85,7 @@ void Port::carry(Port& receiver, const Flight& flight, bool multicast) {
     fabric_.scheduler_.at(
         at, [&receiver, parcel = flight.parcel, first = flight.first, arriving = datagrams] {
           auto read = [&receiver, parcel, first, arriving](Time now) {
-            receiver.charge(*parcel, std::popcount(arriving));
+            receiver.charge(receiver.host_, *parcel, std::popcount(arriving));
             wire::Endpoint& endpoint = receiver.host_.endpoint();
             for (wire::Mask left = arriving; left != 0; left &= left - 1) {
               endpoint.receive(now, parcel->from, (*parcel)[first + std::countr_zero(left)]);

@@ -43,7 +43,9 @@ class Port : public wire::Network {
   Port& operator=(const Port&) = delete;
 
   void send(Address to, ByteView datagram) override;
-  void send(Address to, wire::Train train) override;
+  void send(Address to, wire::Train train) final { send(to, std::move(train), host_); }
+  // From one of the host's threads, whose processor pays.
+  virtual void send(Address to, wire::Train train, Host& thread);
   void join(Address group, Address source) override;
   void leave(Address group) override;
   void leave_all();
@@ -82,7 +84,7 @@ class Port : public wire::Network {
     line::Batch batch;
   };
 
-  void charge(const Parcel& parcel, std::size_t datagrams);
+  void charge(Host& thread, const Parcel& parcel, std::size_t datagrams);
   void dispatch(Address to, const std::shared_ptr<const Parcel>& parcel);
   void fan_out(Address group, const Flight& flight);
   void carry(Port& receiver, const Flight& flight, bool multicast);
@@ -107,9 +109,9 @@ class NodePort final : public Port {
   std::set<std::uint64_t> take_titles() { return std::exchange(titles_, {}); }
 
   using Port::send;
-  void send(Address to, wire::Train train) override {
+  void send(Address to, wire::Train train, Host& thread) override {
     if (link_.role() == Role::kServer) titles_.insert(raw(train.block->name().title));
-    Port::send(to, std::move(train));
+    Port::send(to, std::move(train), thread);
   }
 
  private:

@@ -25,6 +25,12 @@ Time Clock::true_time_of(Time reading) const {
   return true_time;
 }
 
+Host& Host::add_thread() {
+  Host& thread = threads_.emplace_back(scheduler_, name_, clock_);
+  if (cpu_) thread.limit_speed(cpu_->speed());
+  return thread;
+}
+
 void Host::start(wire::Endpoint& endpoint) {
   endpoint_ = &endpoint;
   run([](Time /*now*/) {});
@@ -37,7 +43,13 @@ void Host::stop() {
   if (cpu_) cpu_->drop_jobs();
 }
 
+void Host::pause() {
+  ++pauses_;
+  for (Host& thread : threads_) thread.pause();
+}
+
 void Host::wake() {
+  for (Host& thread : threads_) thread.wake();
   if (--pauses_ > 0) return;
   for (Task& task : std::exchange(backlog_, {})) run(std::move(task));
   run([](Time /*now*/) {});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <list>
 #include <vector>
 
 #include "lab/scenario/node_name.h"
@@ -33,10 +34,13 @@ class Host {
   void limit_speed(double speed) { cpu_ = std::make_unique<Cpu>(name_.role, speed); }
   Cpu* cpu() { return cpu_.get(); }
 
+  // Another thread of the same process, with a processor like its own. It is paused with this one.
+  Host& add_thread();
+
   void start(wire::Endpoint& endpoint);
   void stop();
   // While it is paused, tasks wait, and datagrams too until the socket's buffer is full.
-  void pause() { ++pauses_; }
+  void pause();
   void wake();
 
   bool running() const { return endpoint_ != nullptr && pauses_ == 0; }
@@ -91,6 +95,7 @@ class Host {
   std::vector<Task> backlog_;
   std::unique_ptr<Cpu> cpu_;
   std::optional<Time> arrival_;
+  std::list<Host> threads_;
 
   Time alarm_ = kNever;  // in true time
   Time rung_{};

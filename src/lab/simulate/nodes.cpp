@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "lab/history/outage.h"
+#include "protocol/transport/send/lane_set.h"
 
 namespace kvod::lab::simulate {
 namespace {
@@ -37,6 +38,13 @@ line::Link::Spec link_of(const Scenario& scenario, Role role) {
           scenario.network.plant};
 }
 
+std::size_t count_lanes(const Scenario& scenario, Role role) {
+  const ClusterSpec& cluster = scenario.cluster;
+  const double streams = role == Role::kServer ? cluster.server_streams : cluster.access_streams;
+  return cluster.lanes.value_or(
+      transport::lanes_for(from_streams(streams), scenario.catalog.bitrate_kbps));
+}
+
 class ServerNode final : public Node {
  public:
   ServerNode(World& world, int index)
@@ -59,7 +67,8 @@ class ServerNode final : public Node {
                                 .groups = stream_groups(name_),
                                 .cluster_key = world_.keys.cluster,
                                 .seed = seed,
-                                .restarted = restarted};
+                                .restarted = restarted,
+                                .lanes = &*lanes_};
     host_.start(server_.emplace(config, world_.directory, port_, disk_));
   }
 
@@ -135,7 +144,8 @@ class AccessNode final : public Node, private store::SessionStore {
                                 .seed = seed,
                                 .restarted = restarted,
                                 .flash = {scenario.cluster.flash > 0 ? &drive_ : nullptr, &drive_,
-                                          from_stream_seconds(scenario.cluster.flash)}};
+                                          from_stream_seconds(scenario.cluster.flash)},
+                                .lanes = &*lanes_};
     drive_.remount();
     counted_ = {};
     host_.start(node_.emplace(config, world_.directory, port_, static_cast<SessionStore&>(*this)));
@@ -240,6 +250,8 @@ Node::Node(World& world, NodeName name)
             Random(random_.next())),
       usage_{.node = name, .feedback = 0} {
   if (const auto speed = world.scenario.cluster.cpu_speed) host_.limit_speed(*speed);
+  lanes_.emplace(world.scheduler, host_, port_, count_lanes(world.scenario, name.role),
+                 Random(~world.scenario.seed, address_of(name).ip));
 }
 
 void Node::kill() {

@@ -9,6 +9,7 @@
 #include "lab/simulate/disk.h"
 #include "lab/simulate/fabric.h"
 #include "lab/simulate/flash_drive.h"
+#include "lab/simulate/lanes.h"
 #include "protocol/auth/keys.h"
 #include "service/access/access_node.h"
 #include "service/server/server.h"
@@ -76,6 +77,7 @@ class Node {
   Random random_;
   Host host_;
   NodePort port_;
+  std::optional<Lanes> lanes_;
   history::Usage usage_;
 
  private:

@@ -127,10 +127,10 @@ struct Cluster {
   Budgets budgets;
   Hop core{.first_group = {0xEF400000, 7430}};   // 239.64.0.0
   Hop plant{.first_group = {0xEF800100, 7431}};  // 239.128.1.0
-  int send_workers = 4;                          // threads, on each server and access node
-  std::optional<int> receive_workers;            // on each access node; none: as its budget needs
-  int nap_ms = 1;               // for which a node that has caught up lets work gather
-  bool reserve_buffer = false;  // access nodes take their memory before they serve
+  std::optional<int> lanes;  // threads that send film, on each node; none: as its budget needs
+  std::optional<int> receive_workers;  // on each access node; none: as its budget needs
+  int nap_ms = 1;                      // for which a node that has caught up lets work gather
+  bool reserve_buffer = false;         // access nodes take their memory before they serve
   bool gro = true;
   Seconds gone_after_s = 600;  // a node that is silent for this long gives up its films
   std::string time_zone;       // of licences that give none; may be empty

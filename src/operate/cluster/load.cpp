@@ -184,7 +184,9 @@ Cluster read_cluster(Table root, const fs::path& file) {
   Cluster cluster{.file = file};
   cluster.keys = read_path(root, "keys", file.parent_path(), "keys.toml");
   if (root.has("receive_workers")) cluster.receive_workers = root.integer("receive_workers", 0, 16);
-  cluster.send_workers = root.integer("send_workers", 0, 16, cluster.send_workers);
+  if (root.has("lanes")) cluster.lanes = root.integer("lanes", 0, 64);
+  // Every file that 3.0.0 wrote has this key, whose threads lanes have replaced.
+  root.integer("send_workers", 0, 16, 0);
   cluster.nap_ms = root.integer("nap_ms", 1, 8, cluster.nap_ms);
   cluster.gro = root.boolean("gro", cluster.gro);
   cluster.reserve_buffer = root.boolean("reserve_buffer", cluster.reserve_buffer);

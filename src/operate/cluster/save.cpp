@@ -60,7 +60,6 @@ toml::table to_toml(const line::Impairment& line) {
 
 toml::table to_toml(const Cluster& cluster) {
   toml::table root{{"keys", path_text(cluster, cluster.keys)},
-                   {"send_workers", cluster.send_workers},
                    {"nap_ms", cluster.nap_ms},
                    {"reserve_buffer", cluster.reserve_buffer},
                    {"gro", cluster.gro},
@@ -68,6 +67,7 @@ toml::table to_toml(const Cluster& cluster) {
                    {"budgets", to_toml(cluster.budgets)},
                    {"core", to_toml(cluster.core)},
                    {"plant", to_toml(cluster.plant)}};
+  if (cluster.lanes) root.insert("lanes", *cluster.lanes);
   if (cluster.receive_workers) root.insert("receive_workers", *cluster.receive_workers);
   if (!cluster.time_zone.empty()) root.insert("time_zone", cluster.time_zone);
   if (cluster.keep != store::Retention{}) {

@@ -26,7 +26,7 @@ namespace {
 
 constexpr std::size_t kTopTitles = 10;
 
-access::Config config_of(const Shell& shell, NodeFlash* flash, const access::Findings& findings) {
+access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings& findings) {
   const cluster::Budgets& budgets = shell.cluster.budgets;
   return {
       .id = AccessId{shell.node.name.id},
@@ -41,7 +41,8 @@ access::Config config_of(const Shell& shell, NodeFlash* flash, const access::Fin
       .seed = shell.incarnation,
       .restarted = true,
       .findings = findings,
-      .flash = flash != nullptr ? flash->config() : flash::Config{}};
+      .flash = flash != nullptr ? flash->config() : flash::Config{},
+      .lanes = &shell.lanes()};
 }
 
 Json figures_of(const sharing::AccessFigures& policy) {

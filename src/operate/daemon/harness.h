@@ -16,6 +16,8 @@ class Harness {
   virtual ~Harness() = default;
 
   virtual wire::Network& network() = 0;
+  // The same for a lane, on whose thread it is then used.
+  virtual std::unique_ptr<wire::Network> wrap_lane(io::Loop& loop, wire::Network& lane) = 0;
   virtual media::Shelf& wrap(media::Shelf& shelf) = 0;
 
   // Many times a second.

@@ -8,6 +8,7 @@
 
 #include "base/os/entropy.h"
 #include "operate/daemon/admin_server.h"
+#include "protocol/transport/send/lane_set.h"
 
 namespace kvod::io {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UdpCounters, datagrams_received, datagrams_sent, datagrams_lent,
@@ -22,10 +23,9 @@ using cluster::Role;
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kWeighEvery = 100ms;
-// Half of what one can send. Workers beyond the need only add wake-ups.
-constexpr double kKbpsPerWorker = 12e6;
+// Half of what one can read. Workers beyond the need only add wake-ups.
 constexpr double kKbpsPerReader = 16e6;
-constexpr double kKbpsWorthAWorker = 1e5;
+constexpr double kKbpsWorthAPool = 1e5;
 // A server has a block to send about every millisecond, and its film is not needed so promptly.
 constexpr Duration kServerNapsLonger = 4ms;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
@@ -43,7 +43,7 @@ std::unique_ptr<io::BlockPool> make_pool(const cluster::Cluster& cluster,
   cluster::Budgets budgets = cluster.budgets;
   if (node.name.role == Role::kServer) {
     const double kbps = budgets.kbps_of(Role::kServer);
-    if (kbps < kKbpsWorthAWorker) return nullptr;
+    if (kbps < kKbpsWorthAPool) return nullptr;
     const auto film = static_cast<std::size_t>(kReadAhead * bytes_per_s(kbps));
     return std::make_unique<io::BlockPool>(with_overhead(film), cluster.reserve_buffer);
   }
@@ -57,25 +57,29 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node&
                            const io::BlockPool* pool) {
   const bool server = node.name.role == Role::kServer;
   const double kbps = cluster.budgets.kbps_of(node.name.role);
-  const int needed = kbps < kKbpsWorthAWorker ? 0 : 1 + static_cast<int>(kbps / kKbpsPerWorker);
-  const int send_workers = std::min(cluster.send_workers, needed);
   const int receive_workers =
       server ? 0 : cluster.receive_workers.value_or(1 + static_cast<int>(kbps / kKbpsPerReader));
   const cluster::Hop& sends_on = server ? cluster.core : cluster.plant;
-  return {
-      .join_interface = cluster.core.interface,
-      .send_interface = sends_on.interface,
-      .ttl = sends_on.ttl,
-      .dscp = sends_on.dscp,
-      .gro = cluster.gro,
-      .send_workers = send_workers,
-      .receive_workers = receive_workers,
-      .join_worker = !server,
-      .lanes = receive_workers > 0 ? kAccessLanes : io::kControlLanes + std::max(send_workers, 1),
-      .sends_to_many = true,
-      .lends_from = pool,
-      .relays = cluster.relays(),
-      .own_ip = node.address.ip};
+  return {.join_interface = cluster.core.interface,
+          .send_interface = sends_on.interface,
+          .ttl = sends_on.ttl,
+          .dscp = sends_on.dscp,
+          .gro = cluster.gro,
+          .receive_workers = receive_workers,
+          .join_worker = !server,
+          .lanes = receive_workers > 0 ? kAccessLanes : io::kControlLanes + 1,
+          .sends_to_many = true,
+          .lends_from = pool,
+          .relays = cluster.relays(),
+          .own_ip = node.address.ip};
+}
+
+// The head needs a core too.
+std::size_t count_lanes(const cluster::Cluster& cluster, Role role) {
+  const cluster::Budgets& budgets = cluster.budgets;
+  const Rate budget = from_streams(budgets.kbps_of(role) / budgets.bitrate_kbps);
+  return cluster.lanes.value_or(
+      std::min(transport::lanes_for(budget, budgets.bitrate_kbps), io::count_cores() - 1));
 }
 
 Seconds seconds_of(timeval time) { return time.tv_sec + time.tv_usec / 1e6; }
@@ -93,6 +97,9 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name, const Make
       udp_(loop_, udp_options(cluster, node, pool_.get())),
       port_(udp_, node.address),
       harness_(harness ? harness(loop_, port_) : nullptr),
+      lanes_(loop_, port_, count_lanes(cluster, name.role), cluster.nap(),
+             harness_ ? std::bind_front(&Harness::wrap_lane, harness_.get())
+                      : io::LaneThreads::Wrap()),
       directory_(loop_, cluster) {}
 
 void Shell::run(Service& service) {
@@ -143,6 +150,7 @@ Json Shell::status(const Service& service, Time now) const {
                  {"uptime_s", to_seconds(now - started_)},
                  {"cpu_s", seconds_of(used.ru_utime) + seconds_of(used.ru_stime)},
                  {"peak_memory_bytes", used.ru_maxrss * 1024},
+                 {"lanes", lanes_.count()},
                  {"titles", directory().titles().size()},
                  {"streams_sent", streams_sent_},
                  {"udp", udp_.counters()}});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/io/block_pool.h"
+#include "base/io/lane_threads.h"
 #include "base/io/strain_meter.h"
 #include "base/io/udp.h"
 #include "operate/cluster/credentials.h"
@@ -29,6 +30,7 @@ class Shell {
 
   io::Loop& loop() { return loop_; }
   wire::Network& network() { return harness_ ? harness_->network() : port_; }
+  wire::Lanes& lanes() { return lanes_; }
   media::Shelf& disk(media::Shelf& own) { return harness_ ? harness_->wrap(own) : own; }
   const Directory& directory() const { return directory_.get(); }
   const Directory& stored_directory() const { return directory_.stored(); }
@@ -46,6 +48,7 @@ class Shell {
   io::Udp udp_;
   io::Port port_;
   std::unique_ptr<Harness> harness_;
+  io::LaneThreads lanes_;
   LiveDirectory directory_;
   double streams_sent_ = 0;  // over the last whole second
   Seconds merging_ = 0;

@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <atomic>
 #include <memory>
 
 #include "base/core/address.h"
@@ -15,16 +14,11 @@ namespace kvod::wire {
 
 enum class Purpose : std::uint8_t { kService, kInteraction, kParity, kRepair };
 
-// When a train really left, which is later than its sender thinks if a thread was held up. A driver
-// that takes time sets it to kNever, and then from any thread to that time.
-using DepartureStamp = std::shared_ptr<std::atomic<Time>>;
-
 // Packets of one block that leave together.
 struct Train {
   BlockRef block;
   Purpose purpose = Purpose::kService;
   absl::InlinedVector<PacketIndex, 12> slots;  // empty: all of them
-  DepartureStamp left_at;                      // if the sender wants to know
 
   std::size_t packets() const { return slots.empty() ? block->count() : slots.size(); }
 

@@ -50,7 +50,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         fetcher_(directory, plant_of(config), buffer_, links_, health_, cpu_, counters_,
                  std::bind_front(&State::fetched, this)),
         supply_(directory, policy_, sender_, buffer_, flash_, fetcher_, counters_),
-        sender_(plant_of(config), directory, network, supply_, *this, counters_),
+        sender_(plant_of(config), directory, network, supply_, *this, counters_, config.lanes),
         policy_(limits_of(config, directory), sender_, *this),
         boxes_(config, store, network, counters_),
         reporter_(config.id, directory, store, boxes_, counters_),

@@ -9,7 +9,7 @@
 #include "base/core/key_ring.h"
 #include "base/core/trouble.h"
 #include "protocol/transport/counters.h"
-#include "protocol/wire/network.h"
+#include "protocol/wire/lanes.h"
 #include "service/access/box_figures.h"
 #include "service/flash/tier.h"
 #include "service/sharing/access_policy.h"
@@ -42,6 +42,7 @@ struct Config {
   bool restarted = false;
   Findings findings;  // of an earlier process
   flash::Config flash;
+  wire::Lanes* lanes = nullptr;  // without any, its own thread sends the film
 };
 
 struct Status {

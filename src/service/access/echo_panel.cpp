@@ -26,15 +26,20 @@ void EchoPanel::recruit() {
     const Session* session = sessions_.draw(random_);
     if (session == nullptr) return;
     if (std::ranges::count(members_, session->viewer, &Member::viewer) == 0) {
-      members_.push_back(Member::of(*session));
+      members_.push_back(enlist(*session));
     }
   }
   const auto sharer =
       std::ranges::find_if(members_, [this](const Member& each) { return seats_of(each.ip) > 1; });
   const Session* other = sharer != members_.end() ? sessions_.draw(random_) : nullptr;
   if (other != nullptr && members_.size() == kMembers && seats_of(other->caller.address.ip) == 0) {
-    *sharer = Member::of(*other);
+    *sharer = enlist(*other);
   }
+}
+
+EchoPanel::Member EchoPanel::enlist(const Session& session) {
+  sender_.receiver(raw(session.viewer)).watch_line();
+  return {session.viewer, session.caller.address.ip, session.caller.claim.subscriber};
 }
 
 std::size_t EchoPanel::witnesses() const {
@@ -97,7 +102,7 @@ void EchoPanel::advance(Time now) {
   for (std::size_t tries = 0; tries < members_.size(); ++tries) {
     Member& member = next_in_turn();
     if (sessions_.find(member.viewer) == nullptr) continue;
-    if (sender_.receiver(raw(member.viewer)).line.is_idle(now)) return ask(now, member);
+    if (sender_.receiver(raw(member.viewer)).is_line_idle(now)) return ask(now, member);
   }
 }
 

@@ -16,7 +16,7 @@ class EchoPanel {
   // Fewer households cannot tell the node's link from their own lines.
   static constexpr std::size_t kQuorum = 4;
 
-  EchoPanel(const Sessions& sessions, const transport::Sender& sender, Boxes& boxes,
+  EchoPanel(const Sessions& sessions, transport::Sender& sender, Boxes& boxes,
             transport::LinkMeter& meter, std::uint64_t seed)
       : sessions_(sessions), sender_(sender), boxes_(boxes), meter_(meter), random_(seed) {
     meter.allow_hushing();
@@ -33,10 +33,6 @@ class EchoPanel {
 
  private:
   struct Member {
-    static Member of(const Session& session) {
-      return {session.viewer, session.caller.address.ip, session.caller.claim.subscriber};
-    }
-
     ViewerId viewer{};
     std::uint32_t ip = 0;
     SubscriberId household{};
@@ -45,13 +41,14 @@ class EchoPanel {
     transport::UsualDelay hushed;  // by the answers after the latest hush
   };
 
+  Member enlist(const Session& session);
   std::size_t seats_of(std::uint32_t ip) const;
   Member& next_in_turn();
   bool awaits_hush() const;
   void ask(Time now, Member& member);
 
   const Sessions& sessions_;
-  const transport::Sender& sender_;
+  transport::Sender& sender_;
   Boxes& boxes_;
   transport::LinkMeter& meter_;
   Random random_;

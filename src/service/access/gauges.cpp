@@ -95,7 +95,7 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   transport::LinkMeter::Use use = sender_.link_use();
   use.viewers_wait = link_.finding() && policy_.figures(now).waiting_controls > 0;
   transport::LinkMeter::Orders orders = link_.advance(now, use, panel_.witnesses());
-  cpu_.note_lag(lag);
+  cpu_.note_lag(std::max(lag, sender_.lateness(now)));
   if (cpu_.is_late()) {
     cpu_.lower({limits_.streams, policy_.figures(now).free_in_fair_share, sessions_.size(),
                 policy_.peers_have_time(now), processors_.is_spent()});

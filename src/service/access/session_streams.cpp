@@ -49,7 +49,7 @@ void SessionStreams::control(Time now, const Session& session, const wire::Want&
 void SessionStreams::follow(Time now, const Session& session, const wire::Want& want) {
   transport::Receiver& receiver = sender_.receiver(raw(session.viewer));
   receiver.confirm(want.groups_seen());
-  receiver.hears_groups = session.traits.hears_multicast;
+  receiver.set_hears_groups(session.traits.hears_multicast);
   policy_.describe(now, session.viewer, box_of(session));
   policy_.follow_waiting(session.viewer, want.current().number(), want.current().frame());
   if (places_picture(now, session, want.current())) {
@@ -68,7 +68,7 @@ bool SessionStreams::places_picture(Time now, const Session& session,
 }
 
 void SessionStreams::share_line(Time now, const Session& session) {
-  sender_.receiver(raw(session.viewer)).line.share(now);
+  sender_.receiver(raw(session.viewer)).share_line(now);
 }
 
 void SessionStreams::remove(Time now, const Session& session, bool may_return) {
@@ -93,7 +93,7 @@ const transport::LossRecord& SessionStreams::losses_of(const Session& session) c
 
 sharing::Box SessionStreams::box_of(const Session& session) const {
   return {.buffer = from_stream_seconds(session.traits.memory),
-          .line = sender_.receiver(raw(session.viewer)).line.rate(),
+          .line = sender_.receiver(raw(session.viewer)).line_rate(),
           .hears_groups = session.traits.hears_multicast,
           .home = session.traits.home,
           .repair_share = losses_of(session).repair_share(),

@@ -37,25 +37,38 @@ void Supply::overdue(Time now, const wire::BlockName& name) {
 }
 
 void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
-  const auto viewer = policy_.view(session.viewer, now);
-  if (!viewer || !session.admitted()) return;
-  const Timeline& timeline = *policy_.timeline_of(session.viewer);
+  if (!session.admitted()) return;
+  std::optional<sharing::ViewerView> viewer;
   for (const wire::Hole& hole : fetch.holes() | std::views::take(kMaxHoles)) {
     const wire::BlockName name{session.title, hole.scan() ? wire::Track::kScan : wire::Track::kPlay,
                                hole.block()};
-    const bool allowed = may_fetch(*viewer, timeline, hole);
+    // Nearly every ask is for a few packets of a block that is being sent, which needs no leave.
+    if (!hole.packets().empty() && sender_.has_just_sent(raw(session.viewer), name) &&
+        buffer_.use(now, name)) {
+      if (!repair(now, session, name, hole)) ++counters_["asks_ignored"];
+      continue;
+    }
+    if (!viewer) viewer = policy_.view(session.viewer, now);
+    if (!viewer) return;
+    const bool allowed = may_fetch(*viewer, *policy_.timeline_of(session.viewer), hole);
     if (allowed && hole.packets().empty()) {
       if (const Title* title = directory_.find(name.title)) buffer_.doubt(name, title->key);
     }
-    if (!allowed || !sender_.repair(now, raw(session.viewer), name,
-                                    {hole.packets().begin(), hole.packets().end()})) {
+    if (!allowed || !repair(now, session, name, hole)) {
       ++counters_["asks_ignored"];
-    } else if (!is_on_flash(name) && may_miss(now, session, viewer->position, hole) &&
+    } else if (!buffer_.holds(name) && !is_on_flash(name) &&
+               may_miss(now, session, viewer->position, hole) &&
                fetcher_.fetch(now, name, policy_.feed_of(session.viewer).server)) {
       if (!hole.scan()) ++counters_["repairs_missed"];
       session.misses.spend(now, hole.scan() ? kPictureCharge : session.cadence.block_length());
     }
   }
+}
+
+bool Supply::repair(Time now, const Session& session, const wire::BlockName& name,
+                    const wire::Hole& hole) {
+  return sender_.repair(now, raw(session.viewer), name,
+                        {hole.packets().begin(), hole.packets().end()});
 }
 
 std::vector<BlockRange> Supply::pins(Time now, TitleId title, Track track) const {

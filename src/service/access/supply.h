@@ -26,6 +26,7 @@ class Supply final : public transport::BlockSource, public SynchBuffer::Readers 
 
   wire::BlockRef find(Time now, const wire::BlockName& name) override;
   void expect(Time now, const wire::BlockName& name) override;
+  void note_use(Time now, const wire::BlockName& name) override { buffer_.use(now, name); }
   void overdue(Time now, const wire::BlockName& name) override;
 
   void serve(Time now, Session& session, const wire::Fetch& fetch);
@@ -34,6 +35,8 @@ class Supply final : public transport::BlockSource, public SynchBuffer::Readers 
   void evicted(Time now, const wire::BlockName& name) override;
 
  private:
+  bool repair(Time now, const Session& session, const wire::BlockName& name,
+              const wire::Hole& hole);
   bool is_on_flash(const wire::BlockName& name) const { return flash_ && flash_->serves(name); }
   std::optional<sharing::RingView> ring_with(Time now, const wire::BlockName& name);
 

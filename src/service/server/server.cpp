@@ -43,7 +43,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
                 [this](Time now, const wire::BlockName& name) { sender_.arrived(now, name); }),
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, *this,
                counters_),
-        sender_(core_of(config), directory, network, blocks_, *this, counters_),
+        sender_(core_of(config), directory, network, blocks_, *this, counters_, config.lanes),
         policy_({config.streams, static_cast<int>(directory.servers.size())}, sender_, *this),
         gauges_(core_of(config), directory, sender_, policy_, disk_),
         beacon_(sender_.reserve_group()) {
@@ -96,7 +96,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
 
   Troubles troubles() const {
     Troubles troubles = gauges_.troubles();
-    const auto deaf = [this](Links::PeerId node) { return !sender_.receiver(node).hears_groups; };
+    const auto deaf = [this](Links::PeerId node) { return !sender_.receiver(node).hears_groups(); };
     if (nodes_.size() > 1 && std::ranges::all_of(nodes_, deaf)) {
       troubles.push_back(
           {"multicast_unheard",
@@ -135,7 +135,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     if (message.has_membership_seen()) {
       sender_.receiver(node).confirm(message.membership_seen());
     } else if (message.has_hears_groups()) {
-      sender_.receiver(node).hears_groups = message.hears_groups();
+      sender_.receiver(node).set_hears_groups(message.hears_groups());
     } else if (message.has_viewing()) {
       testify(now, node, message.viewing());
     } else if (const auto decoded = transport::decode_to_server(message)) {

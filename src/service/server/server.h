@@ -8,7 +8,7 @@
 #include "base/core/trouble.h"
 #include "film/media/shelf.h"
 #include "protocol/transport/counters.h"
-#include "protocol/wire/network.h"
+#include "protocol/wire/lanes.h"
 #include "service/sharing/server_policy.h"
 
 namespace kvod::server {
@@ -22,6 +22,7 @@ struct Config {
   std::uint64_t seed = 0;  // must differ at each start
   // An earlier process may have spent the budget of the last second, so this one waits that out.
   bool restarted = false;
+  wire::Lanes* lanes = nullptr;  // without any, its own thread sends the film
 };
 
 struct Status {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/transport/send/lease_clock.h"
-#include "protocol/transport/send/line.h"
+#include "protocol/transport/lane/heard_groups.h"
+#include "protocol/transport/send/lane_set.h"
 #include "service/capacity/repair_share.h"
 
 namespace kvod::transport {
@@ -20,47 +20,69 @@ struct LossRecord {
   // Old film fades, or a path that had been sound for weeks would get no repair once it is not.
   void add_film(double packets);
   double repair_share() const { return capacity::repair_share(asked + parity, film); }
+  // The share of its next packets that it is likely to lose.
+  double expected_loss() const;
 };
 
-// One box or access node, as a sender sees it: the groups that it is told to be in, its line, and
-// what its losses may cost and have cost.
+// One box or access node, as a sender's head sees it: the groups that it is told to be in, and what
+// its losses have cost. It keeps the lanes that send to it informed.
 class Receiver {
  public:
   using Version = std::uint32_t;
 
   // Its groups are numbered from `version` on, which should differ from any it has seen before.
-  Receiver(const Hop& hop, ReceiverId id, Address address, Version version)
-      : line(hop, sharing::kUsualLine),
-        asks(hop),
-        hop_(hop),
-        id_(id),
-        address_(address),
-        version_(version),
-        seen_(version) {}
+  Receiver(const Hop& hop, LaneSet& lanes, ReceiverId id, Address address, Version version);
+  Receiver(const Receiver&) = delete;
+  Receiver& operator=(const Receiver&) = delete;
+  ~Receiver();
 
   ReceiverId id() const { return id_; }
-  Address address() const { return address_; }
+  LaneIndex lane() const { return lane_; }  // that answers what it asks
 
-  void join(std::shared_ptr<const GroupLoad> group);
-  void leave(Time now, const GroupLoad& group);
+  struct Group {
+    BacklogId id;
+    Address address;
+    std::shared_ptr<GroupLoad> load;
+  };
+  void join(const Group& group);
+  void leave(Time now, const Group& group);
+  bool has_room_for_group(Time now) { return heard_.has_room(now); }
   const std::vector<Address>& groups() const { return groups_; }
   Version version() const { return version_; }
   void confirm(Version version);
   bool has_seen(Version version) const { return version <= seen_; }
+  void set_hears_groups(bool hears);
+  bool hears_groups() const { return hears_groups_; }
 
-  Line line;
-  LeaseClock asks;  // pays for what it asks for by name, and for its part of its groups' parity
+  void show(Phase picture);
+  std::optional<Phase> picture() const { return picture_; }  // a node has many, and so none
+
+  Rate line_rate() const { return sharing::kUsualLine; }
+  // Another node may be sending to the box for a while yet.
+  void share_line(Time now);
+  // Until this, and the lane's answer, the line is taken to be busy.
+  void watch_line();
+  void note_line_busy(Time until) { line_busy_until_ = until; }
+  bool is_line_idle(Time now) const { return now >= line_busy_until_; }
+
   LossRecord losses;
-  bool hears_groups = true;
-  std::optional<Phase> picture;  // a node has many, and so none
 
  private:
+  void tell_lanes(const Order& order);
+  void describe();
+
   const Hop& hop_;
+  LaneSet& lanes_;
   ReceiverId id_;
-  Address address_;
+  LaneIndex lane_;
   Version version_;
   Version seen_;
+  bool hears_groups_ = true;
+  std::optional<Phase> picture_;
+  order::Describe described_;
   std::vector<Address> groups_;  // one that it has joined twice is listed twice
+  HeardGroups heard_;
+  Time line_busy_until_ = kNever;
 };
 
 }  // namespace kvod::transport

@@ -5,13 +5,22 @@
 namespace kvod::transport {
 namespace {
 
+struct Unplugged final : wire::Network {
+  void send(Address /*to*/, ByteView /*datagram*/) override {}
+  void send(Address /*to*/, wire::Train /*train*/) override {}
+  void join(Address /*group*/, Address /*source*/) override {}
+  void leave(Address /*group*/) override {}
+};
+
 TEST(Receiver, OnTheCoreKeepsNothingOfAGroupThatItHasLeft) {
   const Hop core{Hop::Kind::kCore, from_streams(750), 6000};
-  Receiver node(core, 1, {}, 0);
-  const auto group = std::make_shared<GroupLoad>();
+  Unplugged network;
+  LaneSet lanes(core, network, nullptr);
+  Receiver node(core, lanes, 1, {}, 0);
+  const Receiver::Group group{.load = std::make_shared<GroupLoad>()};
   node.join(group);
-  node.leave(Time{}, *group);
-  EXPECT_EQ(group.use_count(), 1);
+  node.leave(Time{}, group);
+  EXPECT_EQ(group.load.use_count(), 1);
 }
 
 TEST(LossRecord, APathThatTurnsLossyAfterWeeksSoonHasRepairLeased) {

@@ -2,24 +2,32 @@
 
 #include <ranges>
 
+#include "protocol/transport/lane/outlet.h"
+
 namespace kvod::transport {
 
 Sender::Sender(const Hop& hop, const Directory& directory, wire::Network& network,
-               BlockSource& source, Listener& listener, Counters& counters)
+               BlockSource& source, Listener& listener, Counters& counters, wire::Lanes* threads)
     : hop_(hop),
       directory_(directory),
-      depot_{source, counters},
-      outlet_(hop.bytes_at(hop.streams), network),
-      surroundings_{hop_, depot_, scheduler_, listener, GroupPool(hop.groups)},
-      nobody_(reserve_group()) {}
+      lanes_(hop, network, threads),
+      depot_(source, lanes_, counters),
+      surroundings_{hop_, depot_, shares_, listener, GroupPool(hop.groups)},
+      shares_(hop_, lanes_, reserve_group()) {}
+
+Duration Sender::rest_after_restart() const {
+  const Duration ahead = Outlet::most_ahead(hop_.bytes_at(hop_.streams), lanes_.size());
+  return std::min(Outlet::kWindow, 2 * ahead);
+}
 
 Receiver& Sender::add_receiver(ReceiverId id, Address address, Receiver::Version version) {
-  return clients_.try_emplace(id, hop_, id, address, version).first->second.receiver;
+  return clients_.try_emplace(id, hop_, lanes_, id, address, version).first->second.receiver;
 }
 
 void Sender::remove_receiver(Time now, ReceiverId id) {
   Client& client = clients_.at(id);
-  while (!client.seats.empty()) unseat(now, client, client.seats.back());
+  while (!client.seats.empty()) unseat(now, client, client.seats.rbegin()->second);
+  shares_.book(client.receiver.lane(), Rate{} - client.asks);
   clients_.erase(id);
 }
 
@@ -27,8 +35,9 @@ void Sender::open(Time now, StreamId id, TitleId title, Track track, Phase phase
   const Title* known = directory_.find(title);
   if (known == nullptr || streams_.contains(id)) return;
   Running& running = by_title_.try_emplace(title, Running{known->timeline}).first->second;
-  const Course course{id, title, track, running.timeline, known->rate, phase};
-  running.streams.push_back(&streams_.try_emplace(id, now, surroundings_, course).first->second);
+  const Course course{id, title, track, running.timeline.cadence(), known->rate, phase};
+  running.streams.push_back(
+      &streams_.try_emplace(id, now, surroundings_, course, running.timeline).first->second);
 }
 
 void Sender::ride(Time now, StreamId id, sharing::RiderId rider, const BlockSet& blocks) {
@@ -36,8 +45,8 @@ void Sender::ride(Time now, StreamId id, sharing::RiderId rider, const BlockSet&
   Client* client = client_of(rider);
   if (found == streams_.end() || client == nullptr) return;
   Stream& stream = found->second;
-  if (stream.ride(now, rider, flow_of(*client, rider), blocks)) {
-    client->seats.push_back({rider, &stream});
+  if (stream.ride(now, rider_of(*client, rider), blocks)) {
+    client->seats.emplace(stream.course().title, Seat{rider, &stream});
   }
   ticks_.fire_soon(stream);
 }
@@ -49,50 +58,55 @@ void Sender::close(Time now, StreamId id) {
   ticks_.fire_soon(found->second);
 }
 
-void Sender::finish_showing(Time now, sharing::RiderId viewer) {
-  if (Client* client = client_of(viewer)) flow_of(*client, viewer).finish_showing(now);
+void Sender::finish_showing(Time /*now*/, sharing::RiderId viewer) {
+  if (const Rider* rider = find_rider(viewer))
+    lanes_.post(rider->lane, order::FinishShowing{viewer});
 }
 
-void Sender::drop(Time now, sharing::RiderId rider) {
-  Client* client = client_of(rider);
+void Sender::drop(Time now, sharing::RiderId id) {
+  Client* client = client_of(id);
   if (client == nullptr) return;
-  for (std::size_t i = client->seats.size(); i-- > 0;) {
-    if (client->seats[i].rider == rider) unseat(now, *client, client->seats[i]);
+  for (const Rider* rider = find_rider(id); rider != nullptr && !rider->rides.empty();
+       rider = find_rider(id)) {
+    unseat(now, *client, {id, &streams_.at(rider->rides.back()->course().stream)});
   }
-  retire_flow(*client, rider);
+  retire_feed(*client, id);
 }
 
-void Sender::lease_start(Time now, sharing::RiderId rider, Rate rate, Time until) {
-  Client* client = client_of(rider);
+void Sender::lease_start(Time now, sharing::RiderId id, Rate rate, Time until) {
+  Client* client = client_of(id);
   if (client == nullptr) return;
-  PrivateFlow& flow = flow_of(*client, rider);
-  flow.lease_start(now, rate, until);
-  scheduler_.wake(flow);
+  Rider& rider = rider_of(*client, id);
+  rider.start = Start::of(hop_, now, rate, until);
+  shares_.book(rider.lane, rate, until);
+  lanes_.post(rider.lane,
+              order::LeaseStart{id, rate, until, rider.receiver.losses.expected_loss()});
 }
 
-void Sender::lease_asks(Time now, sharing::RiderId rider, Rate rate) {
+void Sender::lease_asks(Time /*now*/, sharing::RiderId rider, Rate rate) {
   Client* client = client_of(rider);
   if (client == nullptr) return;
   client->asks_leased[rider] = rate;
   if (rate <= Rate{}) client->asks_leased.erase(rider);
   Rate sum;
   for (const Rate each : std::views::values(client->asks_leased)) sum += each;
-  client->receiver.asks.set_rate(now, sum);
-  scheduler_.wake(flow_of(*client, hop_.first_rider_of(client->receiver.id())));
+  const Receiver& receiver = client->receiver;
+  shares_.book(receiver.lane(), sum - std::exchange(client->asks, sum));
+  lanes_.post(receiver.lane(), order::LeaseAsks{receiver.id(), sum});
 }
 
 void Sender::show(sharing::RiderId viewer, Phase picture) {
-  if (Client* client = client_of(viewer)) client->receiver.picture = picture;
+  if (Client* client = client_of(viewer)) client->receiver.show(picture);
 }
 
-ByteCount Sender::backlog(sharing::RiderId rider) const {
-  const PrivateFlow* flow = own_flow(rider);
-  return flow == nullptr ? ByteCount{} : flow->backlog();
+ByteCount Sender::backlog(sharing::RiderId id) const {
+  const Rider* rider = find_rider(id);
+  return rider == nullptr ? ByteCount{} : rider->backlog();
 }
 
-bool Sender::gains_slowly(Time now, sharing::RiderId rider) const {
-  const PrivateFlow* flow = own_flow(rider);
-  return flow != nullptr && flow->gains_slowly(now);
+bool Sender::gains_slowly(Time now, sharing::RiderId id) const {
+  const Rider* rider = find_rider(id);
+  return rider != nullptr && rider->gains_slowly(now);
 }
 
 bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets,
@@ -100,87 +114,108 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
   std::ranges::sort(packets);
   packets.erase(std::unique(packets.begin(), packets.end()), packets.end());
   Client& client = clients_.at(id);
-  ByteCount whole_block;  // if a stream has sent it
-  std::size_t sharers = 1;
-  for (const auto& [rider, stream] : client.seats) {
-    if (stream->course().name_of(name.index) != name) continue;
-    if (!stream->trim_ask(now, rider, name.index, packets)) return false;
+  order::Ask ask{
+      id, name, std::move(packets), shown_at(now, client, name), {.second_source = second_source}};
+  const auto [first, last] = client.seats.equal_range(name.title);
+  for (const auto& [rider, stream] : std::ranges::subrange(first, last) | std::views::values) {
+    const Course& course = stream->course();
+    if (course.track != name.track) continue;
+    if (!stream->route(now, rider, ask, congested_)) return false;
     if (name.track == Track::kPlay) {
-      whole_block = bytes_in(stream->course().timeline.block_length(), stream->course().rate);
+      ask.weight.whole_block = bytes_in(course.cadence.block_length(), course.rate);
     }
-    sharers = std::max(sharers, stream->sharers(rider, name.index));
-    if (!congested_) stream->note_loss(rider, name.index, packets.size());
-    if (!stream->share_repair(now, rider, name.index, packets)) return true;
   }
-  PrivateFlow& flow = flow_of(client, hop_.first_rider_of(id));
-  const auto lost = static_cast<double>(packets.size());
-  const std::size_t waiting = flow.asks_waiting();
-  if (!flow.ask(now, name, std::move(packets), shown_at(now, client.receiver, name))) return false;
-  scheduler_.wake(flow);
-  // To ask again for what has yet to be repaired is no further loss.
-  if (flow.asks_waiting() > waiting && !second_source) {
-    const ByteCount film = hop_.count_of(lost * wire::kMaxPayload);
-    asked_ += lost > 0 ? film : whole_block;
-    // One who has been shed asks for the rest of what was never sent.
-    const bool is_served = whole_block > ByteCount{} && !client.asks_leased.empty();
-    if (is_served) lost_ += film / static_cast<double>(sharers);
-  }
-  if (!congested_) client.receiver.losses.asked += lost;
+  const LaneIndex lane = ask.stops.empty() ? client.receiver.lane() : ask.stops.back().backlog.lane;
+  lanes_.post(lane, std::move(ask));
   return true;
 }
 
+bool Sender::has_just_sent(ReceiverId box, const wire::BlockName& name) const {
+  return std::ranges::any_of(std::views::values(clients_.at(box).seats), [&](const Seat& seat) {
+    return seat.stream->course().name_of(name.index) == name &&
+           seat.stream->has_just_sent(seat.rider, name.index);
+  });
+}
+
 // What a node asks for, or a scan, is wanted at once.
-Time Sender::shown_at(Time now, const Receiver& receiver, const wire::BlockName& name) const {
+Time Sender::shown_at(Time now, const Client& client, const wire::BlockName& name) const {
+  const std::optional<Phase> picture = client.receiver.picture();
+  if (!picture || name.track != Track::kPlay) return now;
+  if (const auto seat = client.seats.find(name.title); seat != client.seats.end()) {
+    return due_at(seat->second.stream->course().cadence, *picture, name.index);
+  }
   const Title* title = directory_.find(name.title);
-  if (!receiver.picture || name.track != Track::kPlay || title == nullptr) return now;
-  return due_at(title->timeline, *receiver.picture, name.index);
+  return title == nullptr ? now : due_at(title->timeline, *picture, name.index);
 }
 
 LinkMeter::Use Sender::link_use() const {
-  const ByteCount padding = hop_.count_of(outlet_.sent().padding);
-  return {hop_.count_of(outlet_.sent().total()) - padding,
-          asked_,
-          padding,
-          outlet_.times_crowded(),
-          lost_,
+  const Traffic sent = lanes_.sent();
+  const ByteCount padding = hop_.count_of(sent.padding);
+  return {hop_.count_of(sent.total()) - padding, asked_, padding, shares_.times_crowded(), lost_,
           hop_.count_of(wire::kMaxPayload)};
 }
 
 void Sender::follow(const LinkMeter::Orders& orders) {
   congested_ = orders.congested;
-  const Rate padding = nobody_ ? orders.padding : Rate{};
-  outlet_.set_rate(hop_.bytes_at(std::max(orders.capacity, padding)), orders.silent_until);
-  outlet_.set_padding(hop_.bytes_at(padding), nobody_.value_or(Address{}));
+  shares_.follow(orders);
 }
 
-void Sender::arrived(Time now, const wire::BlockName& name) {
-  for (const FlowId id : depot_.waiters.take(name)) {
-    if (Flow* flow = find_flow(now, id, name)) scheduler_.wake(*flow);
-  }
-}
+void Sender::arrived(Time /*now*/, const wire::BlockName& name) { depot_.arrived(name); }
 
-// Null if it has ended. Otherwise it has been told of the block.
-Flow* Sender::find_flow(Time now, FlowId id, const wire::BlockName& arrived) {
-  if (const auto* stream = std::get_if<StreamId>(&id)) {
-    const auto found = streams_.find(*stream);
-    return found == streams_.end() ? nullptr : found->second.group();
-  }
-  const auto rider = std::get<sharing::RiderId>(id);
-  Client* client = client_of(rider);
-  if (client == nullptr || !client->flows.contains(rider)) return nullptr;
-  PrivateFlow& flow = client->flows.at(rider);
-  flow.arrived(now, arrived);
-  return &flow;
-}
-
-Time Sender::meant_for(Time now) const { return std::min(now, std::max(deadline(), advanced_at_)); }
-
+// A lane on this thread answers at once, and may then have more to do.
 void Sender::advance(Time now) {
-  const Time due = meant_for(now);
-  advanced_at_ = now;
-  while (Stream* stream = ticks_.take(now)) tick(now, *stream);
-  scheduler_.advance(now, due);
+  const Time meant_for = std::min({now, ticks_.next(), depot_.deadline()});
+  bool is_first_round = true;
+  do {
+    lanes_.take_reports(reports_);
+    for (const Report& each : reports_) {
+      std::visit([&](const auto& report) { hear(now, report); }, each);
+    }
+    while (Stream* stream = ticks_.take(now)) tick(now, *stream);
+    depot_.advance(now);
+    shares_.deal(now);
+    if (std::exchange(is_first_round, false) || lanes_.has_orders()) {
+      lanes_.hand_over(now, meant_for);
+    }
+  } while (lanes_.has_reports());
 }
+
+void Sender::hear(Time now, const report::Gone& report) {
+  if (Consignment* consignment = depot_.consignment(report.id)) consignment->hear(now, report);
+}
+
+void Sender::hear(Time /*now*/, const report::GroupBegan& report) {
+  const auto stream = streams_.find(report.stream);
+  if (stream != streams_.end()) stream->second.share_out(report);
+}
+
+void Sender::hear(Time /*now*/, const report::Asked& report) {
+  Client* client = find_client(report.id);
+  if (client == nullptr) return;
+  const auto lost = static_cast<double>(report.packets);
+  if (!congested_) client->receiver.losses.asked += lost;
+  // To ask again for what has yet to be repaired is no further loss.
+  if (!report.is_new || report.weight.second_source) return;
+  const ByteCount film = hop_.count_of(lost * wire::kMaxPayload);
+  asked_ += lost > 0 ? film : report.weight.whole_block;
+  // One who has been shed asks for the rest of what was never sent.
+  const bool is_served = report.weight.whole_block > ByteCount{} && !client->asks_leased.empty();
+  if (is_served) lost_ += film / static_cast<double>(report.weight.sharers);
+}
+
+void Sender::hear(Time now, const report::Lacks& report) {
+  const Client* client = find_client(report.id);
+  if (client == nullptr) return;
+  if (wire::BlockRef block = depot_.find(now, report.name, report.id)) {
+    lanes_.post(client->receiver.lane(), order::DeliverAsked{report.id, std::move(block)});
+  }
+}
+
+void Sender::hear(Time /*now*/, const report::LineBusy& report) {
+  if (Client* client = find_client(report.id)) client->receiver.note_line_busy(report.until);
+}
+
+void Sender::hear(Time /*now*/, const report::Event& report) { ++depot_.counters[report.counter]; }
 
 void Sender::tick(Time now, Stream& stream) {
   const Stream::Outcome outcome = stream.advance(now);
@@ -195,34 +230,40 @@ void Sender::tick(Time now, Stream& stream) {
   if (running.streams.empty()) by_title_.erase(course.title);
 }
 
-Sender::Client* Sender::client_of(sharing::RiderId rider) {
-  const auto found = clients_.find(hop_.receiver_of(rider));
+Sender::Client* Sender::find_client(ReceiverId id) {
+  const auto found = clients_.find(id);
   return found == clients_.end() ? nullptr : &found->second;
 }
 
-const PrivateFlow* Sender::own_flow(sharing::RiderId rider) const {
-  const auto client = clients_.find(hop_.receiver_of(rider));
+const Rider* Sender::find_rider(sharing::RiderId id) const {
+  const auto client = clients_.find(hop_.receiver_of(id));
   if (client == clients_.end()) return nullptr;
-  const auto flow = client->second.flows.find(rider);
-  return flow == client->second.flows.end() ? nullptr : &flow->second;
+  if (id == client->second.own.id) return &client->second.own;
+  const auto feed = client->second.feeds.find(id);
+  return feed == client->second.feeds.end() ? nullptr : &feed->second;
 }
 
-PrivateFlow& Sender::flow_of(Client& client, sharing::RiderId rider) {
-  return client.flows.try_emplace(rider, hop_, depot_, rider, client.receiver).first->second;
+Rider& Sender::rider_of(Client& client, sharing::RiderId id) const {
+  if (id == client.own.id) return client.own;
+  return client.feeds.try_emplace(id, id, lane_of(id, lanes_.size()), client.receiver)
+      .first->second;
 }
 
 void Sender::unseat(Time now, Client& client, Seat seat) {
   seat.stream->remove(now, seat.rider);
   ticks_.fire_soon(*seat.stream);
-  std::erase(client.seats, seat);
-  retire_flow(client, seat.rider);
+  auto each = client.seats.lower_bound(seat.stream->course().title);
+  while (each->second.stream != seat.stream || each->second.rider != seat.rider) ++each;
+  client.seats.erase(each);
+  retire_feed(client, seat.rider);
 }
 
 // A feed's flow goes with its last ride. The receiver's own stays, for what it asks.
-void Sender::retire_flow(Client& client, sharing::RiderId rider) const {
-  const auto flow = client.flows.find(rider);
-  if (flow == client.flows.end() || rider == hop_.first_rider_of(client.receiver.id())) return;
-  if (!flow->second.has_rides()) client.flows.erase(flow);
+void Sender::retire_feed(Client& client, sharing::RiderId rider) {
+  const auto feed = client.feeds.find(rider);
+  if (feed == client.feeds.end() || !feed->second.rides.empty()) return;
+  lanes_.post(feed->second.lane, order::RetireFeed{rider});
+  client.feeds.erase(feed);
 }
 
 std::vector<BlockRange> Sender::awaited(TitleId title, Track track) const {
@@ -240,7 +281,7 @@ Sender::Census Sender::census() const {
   for (const Stream& stream : std::views::values(streams_)) {
     if (!stream.is_running()) continue;
     ++census.streams;
-    if (stream.group() != nullptr) ++census.shared;
+    if (stream.has_group()) ++census.shared;
     if (stream.course().purpose == wire::Purpose::kInteraction) ++census.interaction;
   }
   return census;

@@ -11,8 +11,8 @@
 
 namespace kvod::transport {
 
-// Sends what policy has leased, at either hop. It only keeps the parts: a Stream hands blocks to
-// flows as they fall due, each Flow paces itself, and the Scheduler gives the flows their turns.
+// Sends what policy has leased, at either hop. This is its head, which thinks in whole blocks: a
+// Stream consigns them to flows as they fall due. The flows are on Lanes, which cut the trains.
 class Sender final : public sharing::Streams {
  public:
   using Listener = GroupListener;
@@ -24,7 +24,7 @@ class Sender final : public sharing::Streams {
   };
 
   Sender(const Hop& hop, const Directory& directory, wire::Network& network, BlockSource& source,
-         Listener& listener, Counters& counters);
+         Listener& listener, Counters& counters, wire::Lanes* threads = nullptr);
 
   // A receiver comes before its first ride. Removing it ends them all.
   Receiver& add_receiver(ReceiverId id, Address address, Receiver::Version version);
@@ -39,42 +39,46 @@ class Sender final : public sharing::Streams {
   void drop(Time now, sharing::RiderId rider) override;
   void lease_start(Time now, sharing::RiderId rider, Rate rate, Time until) override;
   void lease_asks(Time now, sharing::RiderId rider, Rate rate) override;
-  bool is_short_of_spare(Time now) const override { return scheduler_.is_short_of_spare(now); }
+  bool is_short_of_spare(Time now) const override { return lanes_.is_short_of_spare(now); }
   void show(sharing::RiderId viewer, Phase picture) override;
   ByteCount backlog(sharing::RiderId rider) const override;
   bool gains_slowly(Time now, sharing::RiderId rider) const;
-  bool is_behind(Time now) const override { return scheduler_.is_behind(now); }
+  bool is_behind(Time now) const override { return lanes_.is_behind(now); }
 
-  // With no `packets`, the whole block. False if nothing will be sent for it, as when it is on its
-  // way already. What a `second_source` is asked for says nothing of its own link.
+  // With no `packets`, the whole block. False if it is on its way already, which its lane may yet
+  // find too. What a `second_source` is asked for says nothing of its own link.
   bool repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets,
               bool second_source = false);
+  // The block is on its way to the box, or is the last that one of its rides has sent.
+  bool has_just_sent(ReceiverId box, const wire::BlockName& name) const;
   void arrived(Time now, const wire::BlockName& name);
 
-  Duration rest_after_restart() const {
-    return Outlet::rest_after_restart(hop_.bytes_at(hop_.streams));
-  }
-  void set_budget(Rate streams) { outlet_.set_budget(hop_.bytes_at(streams)); }
+  // How long a restarted node must send nothing, for it and its predecessor to keep the budget of
+  // the second that they share.
+  Duration rest_after_restart() const;
+  void set_budget(Rate streams) { shares_.set_budget(streams); }
   LinkMeter::Use link_use() const;
-  void leave_room(Time now, double bytes) { outlet_.leave_room(now, meant_for(now), bytes); }
+  void leave_room(Time now, double bytes) { shares_.leave_room(now, bytes); }
   void follow(const LinkMeter::Orders& orders);
   // An address that no stream will be given, if there is one left.
   std::optional<Address> reserve_group() { return surroundings_.groups.take(); }
 
   void advance(Time now);
-  Time deadline() const { return std::min(ticks_.next(), scheduler_.deadline()); }
+  Time deadline() const { return std::min({ticks_.next(), depot_.deadline(), lanes_.deadline()}); }
 
   // The blocks of a track that are due to some rider, or next to be.
   std::vector<BlockRange> awaited(TitleId title, Track track) const;
   Census census() const;
-  const Traffic& sent() const { return outlet_.sent(); }
+  Traffic sent() const { return lanes_.sent(); }
+  // The threads that send its film. With none, its own does.
+  std::size_t lanes() const { return lanes_.threads(); }
+  Work work() const { return lanes_.work(); }
+  Duration lateness(Time now) const { return lanes_.lateness(now); }
 
  private:
   struct Seat {
     sharing::RiderId rider;
     Stream* stream;
-
-    bool operator==(const Seat&) const = default;
   };
   // A title's streams may outlast its entry in the catalog.
   struct Running {
@@ -82,34 +86,42 @@ class Sender final : public sharing::Streams {
     std::vector<const Stream*> streams;
   };
   struct Client {
-    Client(const Hop& hop, ReceiverId id, Address address, Receiver::Version version)
-        : receiver(hop, id, address, version) {}
+    Client(const Hop& hop, LaneSet& lanes, ReceiverId id, Address address,
+           Receiver::Version version)
+        : receiver(hop, lanes, id, address, version),
+          own{hop.first_rider_of(id), receiver.lane(), receiver} {}
 
     Receiver receiver;
-    std::map<sharing::RiderId, PrivateFlow> flows;
+    Rider own;  // whose flow carries what the receiver asks for
+    std::map<sharing::RiderId, Rider> feeds;
     std::map<sharing::RiderId, Rate> asks_leased;
-    std::vector<Seat> seats;
+    Rate asks;  // their sum
+    std::multimap<TitleId, Seat> seats;
   };
 
-  Client* client_of(sharing::RiderId rider);
-  const PrivateFlow* own_flow(sharing::RiderId rider) const;
-  PrivateFlow& flow_of(Client& client, sharing::RiderId rider);
-  Flow* find_flow(Time now, FlowId id, const wire::BlockName& arrived);
-  Time shown_at(Time now, const Receiver& receiver, const wire::BlockName& name) const;
+  void hear(Time now, const report::Gone& report);
+  void hear(Time now, const report::GroupBegan& report);
+  void hear(Time now, const report::Asked& report);
+  void hear(Time now, const report::Lacks& report);
+  void hear(Time now, const report::LineBusy& report);
+  void hear(Time now, const report::Event& report);
+
+  Client* find_client(ReceiverId id);
+  Client* client_of(sharing::RiderId rider) { return find_client(hop_.receiver_of(rider)); }
+  const Rider* find_rider(sharing::RiderId id) const;
+  Rider& rider_of(Client& client, sharing::RiderId id) const;
+  Time shown_at(Time now, const Client& client, const wire::BlockName& name) const;
   void unseat(Time now, Client& client, Seat seat);
-  void retire_flow(Client& client, sharing::RiderId rider) const;
-  // When this turn was due.
-  Time meant_for(Time now) const;
+  void retire_feed(Client& client, sharing::RiderId rider);
   void tick(Time now, Stream& stream);
 
   Hop hop_;
   const Directory& directory_;
+  LaneSet lanes_;
   Depot depot_;
-  Outlet outlet_;
-  Scheduler scheduler_{outlet_};
   Stream::Surroundings surroundings_;
-  std::optional<Address> nobody_;  // where padding goes
-  Time advanced_at_;
+  LinkShares shares_;
+  std::vector<Report> reports_;  // in hand
   ByteCount asked_;
   ByteCount lost_;
   bool congested_ = false;

@@ -33,8 +33,10 @@ TEST(Sender, SendsEachBlockWhenItFallsDueAndForgetsAClosedStream) {
 TEST(Sender, CountsNoLossForWhatAnotherWasToSend) {
   Plant plant(100, 1);
   ASSERT_TRUE(plant.sender.repair(plant.now, 1, {kTitle, Track::kPlay, 7}, {1, 2}, true));
+  plant.run(0s);
   EXPECT_EQ(plant.sender.link_use().asked, ByteCount{});
   ASSERT_TRUE(plant.ask(1, 8, {1, 2}));
+  plant.run(0s);
   EXPECT_GT(plant.sender.link_use().asked, ByteCount{});
   plant.run(200ms);
   EXPECT_EQ(plant.boxes[1].repaired, 4);
@@ -302,7 +304,8 @@ TEST(Sender, AGroupsParityIsSharedOutAmongItsRiders) {
 RC_GTEST_PROP(Sender, NeverOverfillsALinesQueue, (std::uint64_t seed)) {
   constexpr ReceiverId kAnchors = 4;
   Random random(seed);
-  Plant plant(60, kAnchors + 1, random.chance(0.7) ? 6000 : random.between(60, 12'000));
+  Plant plant(60, kAnchors + 1, random.chance(0.7) ? 6000 : random.between(60, 12'000),
+              {random.below(4), seed});
   const Time start = plant.now;
   for (ReceiverId box = 1; box <= kAnchors; ++box) {
     plant.open(box, 100 * kBlock * box + random.between(0, 0.01));
@@ -329,7 +332,7 @@ RC_GTEST_PROP(Sender, NeverOverfillsALinesQueue, (std::uint64_t seed)) {
 RC_GTEST_PROP(Sender, SendsEveryRidersBlocksOnceAndKeepsItsBudget, (std::uint64_t seed)) {
   Random random(seed);
   const auto streams = static_cast<double>(6 + random.below(20));
-  Plant plant(streams, 12);
+  Plant plant(streams, 12, 600, {random.below(4), seed});
   const auto reached = [&](std::uint32_t stream) {
     return to_seconds(plant.now) - 980 + 7.1 * stream;
   };

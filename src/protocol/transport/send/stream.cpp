@@ -3,6 +3,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "protocol/transport/lane/shared_repair.h"
+
 namespace kvod::transport {
 namespace {
 
@@ -19,36 +21,59 @@ constexpr Duration kCrowdWait = 150ms;
 constexpr std::ptrdiff_t kCrowd = 4;
 constexpr Duration kLookAgain = 20ms;
 constexpr Duration kDrainPoll = 250ms;
+// A ride's last block may be a large one, and may have had to wait its turn.
+constexpr Duration kGrace = 500ms;
+// No block that came from its source in time is still going out so long after the next fell due.
+constexpr Duration kArrears = 400ms;
+constexpr Duration kArrearsPoll = 100ms;
 
 }  // namespace
 
 bool Stream::Ride::hears_group(Time now) const {
-  const Receiver& receiver = flow.receiver();
+  const Receiver& receiver = rider.receiver;
   return joined_in != 0 && now >= joined_at + kJoinTime && receiver.has_seen(joined_in) &&
-         receiver.hears_groups;
+         receiver.hears_groups();
 }
 
-Stream::Stream(Time now, Surroundings& around, const Course& course)
-    : around_(around), course_(course), head_(due_until(course.timeline, course.phase, now)) {}
+Stream::Group::Group(Depot& depot, LaneIndex lane, const Course& course, Address its_address,
+                     double bytes_per_s)
+    : Receiver::Group{{}, its_address, std::make_shared<GroupLoad>(bytes_per_s)},
+      backlog(depot, lane, course, nullptr) {
+  id = backlog.id();
+}
 
-bool Stream::ride(Time now, sharing::RiderId rider, PrivateFlow& flow, const BlockSet& blocks) {
+Stream::Stream(Time now, Surroundings& around, const Course& course, const Timeline& timeline)
+    : around_(around),
+      course_(course),
+      timeline_(timeline),
+      head_(due_until(timeline, course.phase, now)) {}
+
+bool Stream::ride(Time now, Rider& rider, const BlockSet& blocks) {
   release_due(now);
-  const auto [entry, is_new] = rides_.try_emplace(rider, flow, course_);
+  const auto [entry, is_new] = rides_.try_emplace(rider.id, rider, around_.depot, course_);
   Ride& ride = entry->second;
-  if (is_new) flow.attach(ride.backlog);
-  set_wanted(ride, blocks & BlockRange{0, closed_ ? head_ : course_.timeline.blocks()});
+  if (is_new) {
+    rider.rides.push_back(&ride.backlog);
+    around_.depot.lanes.post(rider.lane, order::OpenRide{ride.backlog.id(), rider.id, course_});
+  }
+  set_wanted(ride, blocks & BlockRange{0, closed_ ? head_ : timeline_.blocks()});
 
   const BlockSet due = (ride.wanted & BlockRange{0, head_}) - ride.had;
   if (due.empty()) return is_new;
-  ride.backlog.add(due);
   // The stream runs from now on, and not only once its next block falls due.
+  std::optional<order::Grant> lease;
   if (now >= leased_until_ && ride.wanted.contains(head_)) {
     payee_ = &ride;
-    flow.play_lease().grant(course_.stream, course_.rate, leased_until_ = course_.due_at(head_),
-                            {});
+    lease = grant(ride.backlog, course_.due_at(head_), {});
   }
-  around_.scheduler.wake(flow);
+  ride.backlog.add(due, lease);
   return is_new;
+}
+
+order::Grant Stream::grant(const Consignment& payee, Time until, Duration grace) {
+  leased_until_ = until;
+  around_.shares.book(payee.id().lane, course_.rate, until);
+  return {until, grace};
 }
 
 void Stream::set_wanted(Ride& ride, const BlockSet& blocks) const {
@@ -59,8 +84,8 @@ void Stream::set_wanted(Ride& ride, const BlockSet& blocks) const {
 void Stream::remove(Time now, sharing::RiderId rider) {
   Ride& ride = rides_.at(rider);
   seat(now, ride, false);
-  ride.flow.detach(ride.backlog);
-  ride.flow.play_lease().revoke(course_.stream);
+  ride.rider.rides.erase(std::ranges::find(ride.rider.rides, &ride.backlog));
+  around_.depot.lanes.post(ride.rider.lane, order::CloseRide{ride.backlog.id()});
   if (payee_ == &ride) {
     payee_ = nullptr;
     leased_until_ = now;
@@ -77,13 +102,15 @@ void Stream::close(Time now) {
 Stream::Outcome Stream::advance(Time now) {
   if (awaits_crowd(now)) return {now + kLookAgain};
   release_due(now);
+  skip_what_nobody_can_use(now);
   Outcome outcome{regroup(now)};
+  if (is_in_arrears(now)) outcome.again = std::min(outcome.again, now + kArrearsPoll);
   look_ahead(now);
 
   bool reaches_end = false;
   bool draining = group_ != nullptr;
   for (const auto& [rider, ride] : rides_) {
-    reaches_end |= ride.wanted.hull().until == course_.timeline.blocks();
+    reaches_end |= ride.wanted.hull().until == timeline_.blocks();
     if (!ride.wanted.empty()) continue;
     if (ride.backlog.empty() && ride.joined_in == 0) {
       outcome.finished.push_back(rider);
@@ -97,7 +124,7 @@ Stream::Outcome Stream::advance(Time now) {
     course_.purpose = reaches_end ? wire::Purpose::kService : wire::Purpose::kInteraction;
     const BlockIndex unnoticed = coming(now).until;
     outcome.again = std::min(outcome.again, course_.due_at(next));
-    if (unnoticed < course_.timeline.blocks()) {
+    if (unnoticed < timeline_.blocks()) {
       outcome.again = std::min(outcome.again, notice_at(std::max(next, unnoticed)));
     }
   }
@@ -116,18 +143,18 @@ BlockIndex Stream::next_wanted() const {
 
 // When a block is near enough for the source to be told of it, and for its riders to join.
 Time Stream::notice_at(BlockIndex block) const {
-  const double blocks = std::ceil(kNotice / course_.timeline.block_length());
+  const double blocks = std::ceil(kNotice / timeline_.block_length());
   return course_.due_at(block - std::max(2, static_cast<BlockIndex>(blocks)));
 }
 
 BlockRange Stream::coming(Time now) const {
   BlockRange blocks{head_, head_};
-  while (blocks.until < course_.timeline.blocks() && notice_at(blocks.until) <= now) ++blocks.until;
+  while (blocks.until < timeline_.blocks() && notice_at(blocks.until) <= now) ++blocks.until;
   return blocks;
 }
 
 void Stream::release_due(Time now) {
-  const BlockIndex due = due_until(course_.timeline, course_.phase, now);
+  const BlockIndex due = due_until(timeline_, course_.phase, now);
   while (head_ < due) {
     head_ = std::min(next_wanted(), due);
     if (head_ < due) release(now, head_++);
@@ -138,33 +165,55 @@ void Stream::release_due(Time now) {
 // was. So a box that never confirms its groups cannot take it from another.
 void Stream::release(Time now, BlockIndex block) {
   // Those who were not in the group when it was held up do not wait for it.
-  const bool late = group_ && group_->is_in_arrears(now);
+  const bool late = is_in_arrears(now);
   const auto hears = [&](const Ride& ride) {
     return ride.wanted.contains(block) && ride.hears_group(now) && (!late || awaits_group(ride));
   };
   const bool shared =
       std::ranges::distance(values(rides_) | std::views::filter(hears) | std::views::take(2)) == 2;
   const auto claim = [&](const Ride& ride) {
-    const Receiver& receiver = ride.flow.receiver();
+    const Receiver& receiver = ride.rider.receiver;
     return std::tuple(hears(ride), receiver.has_seen(receiver.version()), &ride == payee_);
   };
-  Ride* payee = nullptr;
-  for (Ride& ride : values(rides_)) {
-    if (shared && hears(ride)) {
-      ride.multicast = {ride.multicast.until == block ? ride.multicast.from : block, block + 1};
-    } else if (ride.wanted.contains(block)) {
-      ride.backlog.add(BlockRange{block, block + 1});
-      around_.scheduler.wake(ride.flow);
-      if (!shared && (payee == nullptr || claim(ride) > claim(*payee))) payee = &ride;
+  const Ride* payee = nullptr;
+  for (const Ride& ride : values(rides_)) {
+    if (shared) break;
+    if (ride.wanted.contains(block) && (payee == nullptr || claim(ride) > claim(*payee))) {
+      payee = &ride;
     }
   }
   payee_ = payee;
-  leased_until_ = course_.due_at(block + 1);
-  if (payee != nullptr) {
-    return payee->flow.play_lease().grant(course_.stream, course_.rate, leased_until_);
+  const BlockRange one{block, block + 1};
+  const order::Grant lease =
+      grant(shared ? group_->backlog : payee->backlog, course_.due_at(block + 1), kGrace);
+  std::size_t hearers = 0;
+  for (Ride& ride : values(rides_)) {
+    if (shared && hears(ride)) {
+      ride.multicast = {ride.multicast.until == block ? ride.multicast.from : block, block + 1};
+      ++hearers;
+    } else if (ride.wanted.contains(block)) {
+      ride.backlog.add(one, &ride == payee ? std::optional(lease) : std::nullopt);
+    }
   }
-  group_->add(block, leased_until_);
-  around_.scheduler.wake(*group_);
+  if (shared) group_->backlog.add(one, lease, hearers);
+}
+
+// The group's source has held it up, and a block that is added now would be late too.
+bool Stream::is_in_arrears(Time now) const {
+  return group_ && !group_->backlog.empty() &&
+         now > course_.due_at(group_->backlog.first() + 1) + kArrears;
+}
+
+void Stream::skip_what_nobody_can_use(Time now) {
+  while (is_in_arrears(now)) {
+    const BlockIndex block = group_->backlog.first();
+    const auto can_use = [&](const Ride& ride) {
+      return ride.multicast.contains(block) &&
+             !course_.is_too_late(now, block, ride.rider.receiver.picture());
+    };
+    if (std::ranges::any_of(values(rides_), can_use)) return;
+    group_->backlog.skip_first();
+  }
 }
 
 bool Stream::awaits_crowd(Time now) const {
@@ -201,11 +250,11 @@ Time Stream::regroup(Time now) {
   const auto may_join = [&](const Ride& ride) {
     if (!around_.hop.to_boxes()) return true;
     const Time needed_at = course_.due_at(ride.wanted.first_present(head_));
-    if (ride.flow.is_starting(now) && needed_at > now + kLatestJoin) {
+    if (ride.rider.start.is_awaited(now) && needed_at > now + kLatestJoin) {
       again = now + kLookAgain;
       return false;
     }
-    return ride.flow.receiver().line.has_room_for_group(now);
+    return ride.rider.receiver.has_room_for_group(now);
   };
   bool needed = shared;
   for (Ride& ride : values(rides_)) {
@@ -224,86 +273,92 @@ bool Stream::form_group() {
     ++around_.depot.counters["groups_exhausted"];
     return false;
   }
-  group_ =
-      std::make_unique<GroupFlow>(around_.hop, around_.depot, course_, *address, around_.experience,
-                                  std::bind_front(&Stream::hearers_of, this));
+  LaneSet& lanes = around_.depot.lanes;
+  const auto lane = static_cast<LaneIndex>(around_.groups_formed++ % lanes.size());
+  group_ = std::make_unique<Group>(around_.depot, lane, course_, *address,
+                                   GroupLoad::kUsualSpeed * around_.hop.bytes_at(course_.rate));
+  lanes.post_to_all(order::OpenGroup{group_->id, *address, course_});
   return true;
 }
 
 void Stream::dissolve_group() {
-  if (group_) around_.groups.give_back(group_->to());
+  if (!group_) return;
+  around_.groups.give_back(group_->address);
+  around_.depot.lanes.post_to_all(order::CloseGroup{group_->id});
+  group_->load->bytes_per_s = 0;
   group_.reset();
 }
 
 bool Stream::awaits_group(const Ride& ride) const {
-  return ride.joined_in != 0 && group_->backlog().blocks().intersects(ride.multicast);
+  return ride.joined_in != 0 && group_->backlog.blocks().intersects(ride.multicast);
 }
 
 void Stream::seat(Time now, Ride& ride, bool member) {
   if (member == (ride.joined_in != 0)) return;
-  Receiver& receiver = ride.flow.receiver();
+  Receiver& receiver = ride.rider.receiver;
   if (member) {
-    receiver.join(group_->load());
+    receiver.join(*group_);
   } else {
-    receiver.leave(now, *group_->load());
+    receiver.leave(now, *group_);
   }
   ride.joined_in = member ? receiver.version() : 0;
   ride.joined_at = now;
-  around_.listener.regrouped(receiver, group_->to(), member);
+  around_.listener.regrouped(receiver, group_->address, member);
 }
 
-std::vector<Receiver*> Stream::hearers_of(BlockIndex block) const {
-  std::vector<Receiver*> hearers;
-  for (const Ride& ride : values(rides_)) {
-    if (ride.multicast.contains(block)) hearers.push_back(&ride.flow.receiver());
-  }
-  return hearers;
-}
-
-bool Stream::trim_ask(Time now, sharing::RiderId rider, BlockIndex block,
-                      PacketList& packets) const {
+bool Stream::route(Time now, sharing::RiderId rider, order::Ask& ask, bool congested) {
   const Ride& ride = rides_.at(rider);
-  if (group_ && ride.multicast.contains(block)) return group_->backlog().trim(now, block, packets);
-  const bool held = block >= head_ && ride.wanted.contains(block) && course_.due_at(block) <= now;
-  return !held && ride.backlog.trim(now, block, packets);
-}
-
-void Stream::note_loss(sharing::RiderId rider, BlockIndex block, std::size_t packets) {
-  const Ride& ride = rides_.at(rider);
-  if (!group_ || packets == 0 || !ride.multicast.contains(block)) return;
-  group_->parity().asked(ride.flow.receiver().id(), block, packets);
-}
-
-bool Stream::share_repair(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets) {
-  if (!around_.hop.to_boxes() || sharers(rider, block) < SharedRepair::kFewestAskers ||
-      !rides_.at(rider).hears_group(now)) {
+  const BlockIndex block = ask.name.index;
+  if (!group_ || !ride.multicast.contains(block)) {
+    const bool held = block >= head_ && ride.wanted.contains(block) && course_.due_at(block) <= now;
+    if (held || ride.backlog.is_still_to_send(block, ask.packets)) return false;
+    if (ride.backlog.is_under_way(block)) ask.stops.push_back({ride.backlog.id()});
     return true;
   }
-  const wire::BlockName name = course_.name_of(block);
-  SharedRepair& repair = group_->repair();
-  const wire::BlockRef film = around_.depot.source.find(now, name);
-  if (const auto* askers =
-          film ? repair.count(now, film, rider, packets, rides_.size()) : nullptr) {
-    ++around_.depot.counters["repairs_shared"];
-    around_.scheduler.wake(repair);
-    for (auto& [id, ride] : rides_) {
-      if (!askers->contains(id) || !ride.hears_group(now)) continue;
-      ride.flow.trim_ask(name, [&](PacketList& asked) { return repair.trim(now, block, asked); });
-    }
-  }
-  return repair.trim(now, block, packets);
+  if (group_->backlog.is_still_to_send(block, ask.packets)) return false;
+  ask.weight.sharers = std::max(ask.weight.sharers, rides_.size());
+  const bool may_share = around_.hop.to_boxes() && rides_.size() >= SharedRepair::kFewestAskers &&
+                         ride.hears_group(now);
+  if (may_share) ask.block = around_.depot.source.find(now, ask.name);
+  ask.stops.push_back(
+      {group_->id, may_share ? static_cast<std::uint32_t>(rides_.size()) : 0, !congested});
+  return true;
 }
 
-std::size_t Stream::sharers(sharing::RiderId rider, BlockIndex block) const {
-  return group_ && rides_.at(rider).multicast.contains(block) ? rides_.size() : 1;
+bool Stream::has_just_sent(sharing::RiderId rider, BlockIndex block) const {
+  const Ride& ride = rides_.at(rider);
+  const bool by_group = group_ && ride.multicast.contains(block);
+  return (by_group ? group_->backlog : ride.backlog).is_under_way(block);
+}
+
+void Stream::share_out(const report::GroupBegan& began) {
+  if (!group_ || group_->id != began.group) return;
+  std::vector<Receiver*> hearers;
+  for (const Ride& ride : values(rides_)) {
+    if (ride.multicast.contains(began.block)) hearers.push_back(&ride.rider.receiver);
+  }
+  if (hearers.empty()) return;
+  const double part = static_cast<double>(began.parity) / static_cast<double>(hearers.size());
+  for (Receiver* hearer : hearers) {
+    hearer->losses.add_film(static_cast<double>(began.shape.packets()));
+    hearer->losses.parity += part;
+  }
+  if (began.parity == 0) return;
+  LaneSet& lanes = around_.depot.lanes;
+  const double bytes = part * static_cast<double>(began.shape.payload());
+  std::vector charges(lanes.size(), order::ChargeParity{began.group, began.block, bytes});
+  for (const Receiver* hearer : hearers) charges[hearer->lane()].hearers.push_back(hearer->id());
+  for (LaneIndex lane = 0; lane < lanes.size(); ++lane) {
+    if (!charges[lane].hearers.empty()) lanes.post(lane, std::move(charges[lane]));
+  }
 }
 
 void Stream::list_awaited(std::vector<BlockRange>& ranges) const {
-  const auto list = [&](const Backlog& backlog) {
+  const auto list = [&](const Consignment& backlog) {
     ranges.insert(ranges.end(), backlog.blocks().begin(), backlog.blocks().end());
   };
   if (running_) ranges.push_back({head_, head_ + 1});
-  if (group_) list(group_->backlog());
+  if (group_) list(group_->backlog);
   for (const Ride& ride : values(rides_)) list(ride.backlog);
 }
 

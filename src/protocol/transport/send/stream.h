@@ -3,10 +3,9 @@
 #include <map>
 #include <memory>
 
-#include "protocol/transport/send/group_flow.h"
 #include "protocol/transport/send/group_pool.h"
-#include "protocol/transport/send/private_flow.h"
-#include "protocol/transport/send/scheduler.h"
+#include "protocol/transport/send/link_shares.h"
+#include "protocol/transport/send/rider.h"
 
 namespace kvod::transport {
 
@@ -25,10 +24,10 @@ class Stream : public Timer {
   struct Surroundings {
     const Hop& hop;
     Depot& depot;
-    Scheduler& scheduler;
+    LinkShares& shares;
     GroupListener& listener;
     GroupPool groups;
-    ParityLevel::Experience experience{};
+    std::uint64_t groups_formed = 0;  // they go to the lanes in turn
   };
 
   struct Outcome {
@@ -36,40 +35,40 @@ class Stream : public Timer {
     std::vector<sharing::RiderId> finished;  // to be removed
   };
 
-  Stream(Time now, Surroundings& around, const Course& course);
+  Stream(Time now, Surroundings& around, const Course& course, const Timeline& timeline);
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
   ~Stream() { dissolve_group(); }
 
-  // True if the rider is new to the stream. Its flow must last until it is removed.
-  bool ride(Time now, sharing::RiderId rider, PrivateFlow& flow, const BlockSet& blocks);
+  // True if the rider is new to the stream. It must last until it is removed.
+  bool ride(Time now, Rider& rider, const BlockSet& blocks);
   void remove(Time now, sharing::RiderId rider);
   void close(Time now);
   Outcome advance(Time now);
 
-  // As Backlog::trim.
-  bool trim_ask(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets) const;
-  void note_loss(sharing::RiderId rider, BlockIndex block, std::size_t packets);
-  // Strikes from an ask what a crowd has lost, which goes to the group. False if nothing is left.
-  bool share_repair(Time now, sharing::RiderId rider, BlockIndex block, PacketList& packets);
-  // About how many were sent the same copy of the block as this rider.
-  std::size_t sharers(sharing::RiderId rider, BlockIndex block) const;
+  // Leads an ask by the backlog that carries its block for this rider. False if that is still to
+  // send all that is asked for. Losses on a `congested` link say nothing of the lines.
+  bool route(Time now, sharing::RiderId rider, order::Ask& ask, bool congested);
+  bool has_just_sent(sharing::RiderId rider, BlockIndex block) const;
+  // Counts the block and its parity against each hearer.
+  void share_out(const report::GroupBegan& began);
   // Adds the blocks that are due to some rider, or next to be.
   void list_awaited(std::vector<BlockRange>& ranges) const;
 
   const Course& course() const { return course_; }
-  GroupFlow* group() const { return group_.get(); }
+  bool has_group() const { return group_ != nullptr; }
   bool is_running() const { return running_; }
   bool is_over() const { return closed_ && rides_.empty(); }
 
  private:
   struct Ride {
-    Ride(PrivateFlow& its_flow, const Course& course) : flow(its_flow), backlog(course) {}
+    Ride(Rider& its_rider, Depot& depot, const Course& course)
+        : rider(its_rider), backlog(depot, its_rider.lane, course, &its_rider) {}
 
-    PrivateFlow& flow;
+    Rider& rider;
     BlockSet wanted;  // as policy last said
     BlockSet had;     // what fell due under its earlier words
-    Backlog backlog;
+    Consignment backlog;
 
     Receiver::Version joined_in = 0;  // 0: not in the group
     Time joined_at;
@@ -78,30 +77,40 @@ class Stream : public Timer {
     bool hears_group(Time now) const;
   };
 
+  struct Group : Receiver::Group {
+    Group(Depot& depot, LaneIndex lane, const Course& course, Address its_address,
+          double bytes_per_s);
+
+    Consignment backlog;
+  };
+
   void set_wanted(Ride& ride, const BlockSet& blocks) const;
   BlockIndex next_wanted() const;
   Time notice_at(BlockIndex block) const;
   BlockRange coming(Time now) const;
   void release_due(Time now);
   void release(Time now, BlockIndex block);
+  order::Grant grant(const Consignment& payee, Time until, Duration grace);
   bool awaits_crowd(Time now) const;
   void look_ahead(Time now);
 
   Time regroup(Time now);
   bool form_group();
   void dissolve_group();
+  bool is_in_arrears(Time now) const;
+  void skip_what_nobody_can_use(Time now);
   bool awaits_group(const Ride& ride) const;
   void seat(Time now, Ride& ride, bool member);
-  std::vector<Receiver*> hearers_of(BlockIndex block) const;
 
   Surroundings& around_;
   Course course_;
+  const Timeline& timeline_;
   BlockIndex head_;  // the next block to fall due
   BlockIndex expected_until_ = 0;
   bool running_ = false;
   bool closed_ = false;
   std::map<sharing::RiderId, Ride> rides_;
-  std::unique_ptr<GroupFlow> group_;
+  std::unique_ptr<Group> group_;
   const Ride* payee_ = nullptr;  // who had the lease last, unless the group did
   Time leased_until_;
 };

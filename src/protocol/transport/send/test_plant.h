@@ -3,7 +3,9 @@
 #include <map>
 #include <set>
 
+#include "protocol/transport/meters.h"
 #include "protocol/transport/send/sender.h"
+#include "protocol/transport/send/test_lanes.h"
 
 namespace kvod::transport::test {
 
@@ -27,9 +29,10 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
     double longest_queue = 0;  // bytes
   };
 
-  Plant(double streams, ReceiverId box_count, double kbps = 600)
+  Plant(double streams, ReceiverId box_count, double kbps = 600, TestLanes::Spec lanes = {})
       : hop{Hop::Kind::kPlant, from_streams(streams), kbps, {kFirstGroup, 1000}},
-        sender(hop, directory_, *this, *this, *this, counters) {
+        lanes_(now, *this, lanes),
+        sender(hop, directory_, *this, *this, *this, counters, &lanes_) {
     directory_.put(
         {.id = kTitle, .name = "film", .timeline = {.extent = {.end = 12 * FrameIndex{kBlocks}}}});
     for (ReceiverId box = 1; box <= box_count; ++box) sender.add_receiver(box, {box, 1}, 1);
@@ -53,9 +56,10 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
 
   void run(Duration length) {
     const Time until = now + length;
-    while (sender.deadline() <= until) {
-      now = std::max(now, sender.deadline());
-      sender.advance(now);
+    for (Time next; (next = std::min(sender.deadline(), lanes_.deadline())) <= until;) {
+      now = std::max(now, next);
+      lanes_.advance();
+      if (sender.deadline() <= now) sender.advance(now);
       for (const ReceiverId box : std::exchange(regrouped_, {})) {
         if (!deaf.contains(box)) sender.receiver(box).confirm(sender.receiver(box).version());
       }
@@ -127,6 +131,7 @@ class Plant final : wire::Network, BlockSource, Sender::Listener {
   }
 
   Directory directory_;
+  TestLanes lanes_;
   std::set<ReceiverId> regrouped_;
   SlidingWindow last_second_{std::chrono::seconds(1)};
 

@@ -1,0 +1,62 @@
+#include "base/io/lane_threads.h"
+
+#include <sched.h>
+
+#include <thread>
+
+#include "base/io/lane_port.h"
+
+namespace kvod::io {
+
+struct LaneThreads::Lane {
+  Lane(Port& own, Duration nap, const Wrap& wrap)
+      : loop(nap), port(loop, own), wrapped(wrap ? wrap(loop, port) : nullptr) {}
+
+  // The one timer goes before the thread does, so the loop keeps nothing of the endpoint.
+  void run(wire::Endpoint& endpoint) {
+    pthread_setname_np(pthread_self(), "kvod-lane");
+    Timer timer(loop, [&endpoint](Time now) { endpoint.advance(now); });
+    timer.follow([&endpoint] { return endpoint.deadline(); });
+    loop.run();
+  }
+
+  Loop loop;
+  LanePort port;
+  std::unique_ptr<wire::Network> wrapped;
+  std::thread thread;
+};
+
+LaneThreads::LaneThreads(Loop& head, Port& port, std::size_t count, Duration nap, const Wrap& wrap)
+    : head_(head) {
+  while (lanes_.size() < count) lanes_.push_back(std::make_unique<Lane>(port, nap, wrap));
+}
+
+LaneThreads::~LaneThreads() { stop(); }
+
+wire::Network& LaneThreads::network(std::size_t lane) {
+  Lane& its = *lanes_.at(lane);
+  return its.wrapped ? *its.wrapped : its.port;
+}
+
+void LaneThreads::start(std::size_t lane, wire::Endpoint& endpoint) {
+  Lane& its = *lanes_.at(lane);
+  its.thread = std::thread([&its, &endpoint] { its.run(endpoint); });
+}
+
+void LaneThreads::stop() {
+  for (const auto& lane : lanes_) {
+    if (!lane->thread.joinable()) continue;
+    lane->loop.stop();
+    lane->thread.join();
+  }
+}
+
+void LaneThreads::post(std::size_t lane, Task task) { lanes_[lane]->loop.post(std::move(task)); }
+
+std::size_t count_cores() {
+  cpu_set_t cores;
+  os::checked(sched_getaffinity(0, sizeof cores, &cores), "count the processors");
+  return CPU_COUNT(&cores);
+}
+
+}  // namespace kvod::io

@@ -1,0 +1,62 @@
+#include "protocol/transport/lane/heard_groups.h"
+
+#include <algorithm>
+
+namespace kvod::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A switch goes on sending a group for 2 s after the box has left it, and the box is told late.
+constexpr Duration kLeaving = 2200ms;
+constexpr Duration kLastTrain = 20ms;  // of a group that has ended may still be in the queue
+constexpr std::size_t kMostGroups = 4;
+// What another node is taken to send to a box that has just come from it.
+constexpr std::size_t kForeignGroups = 2;
+
+}  // namespace
+
+void HeardGroups::join(std::shared_ptr<const GroupLoad> group) {
+  std::erase_if(heard_, [&](const Heard& heard) { return heard.group == group; });
+  heard_.push_back({std::move(group)});
+}
+
+void HeardGroups::leave(Time now, const GroupLoad& group) {
+  for (Heard& heard : heard_) {
+    if (heard.group.get() == &group) heard.left_at = std::min(heard.left_at, now);
+  }
+}
+
+void HeardGroups::share(Time now) { shared_until_ = now + kLeaving; }
+
+std::size_t HeardGroups::forget_silent(Time now) {
+  std::size_t ended = 0;
+  std::erase_if(heard_, [&](const Heard& heard) {
+    if (heard.group->bytes_per_s > 0) return heard.left_at <= now - kLeaving;
+    if (heard.left_at > now - kLastTrain) return false;
+    ++ended;
+    return true;
+  });
+  return ended;
+}
+
+bool HeardGroups::has_room(Time now) {
+  forget_silent(now);
+  return count(now) < kMostGroups;
+}
+
+std::size_t HeardGroups::foreign(Time now) const {
+  return now < shared_until_ ? kForeignGroups : 0;
+}
+
+std::size_t HeardGroups::count(Time now) const { return heard_.size() + foreign(now); }
+
+double HeardGroups::load(Time now, double stream_bytes, Left left) const {
+  double load = static_cast<double>(foreign(now)) * stream_bytes;
+  for (const Heard& heard : heard_) {
+    if (left == Left::kFlowing || heard.left_at == kNever) load += heard.group->bytes_per_s;
+  }
+  return load;
+}
+
+}  // namespace kvod::transport

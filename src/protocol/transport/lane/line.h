@@ -1,0 +1,50 @@
+#pragma once
+
+#include "protocol/transport/lane/heard_groups.h"
+#include "protocol/transport/send/hop.h"
+
+namespace kvod::transport {
+
+// The longest train for a box. On a thin line a long one would hold up all that comes after it.
+std::size_t longest_train(const Hop& hop, Rate line);
+
+enum class Haste : std::uint8_t {
+  kNone,      // it waits for the queue to empty, so that it can be longer, which costs less
+  kShort,     // the box is short of this film
+  kStarting,  // a viewer is waiting for it
+};
+
+// Paces one box's private film, so that 64 KB of queue is enough for its line. Groups never wait
+// for a line, or one box could hold up a crowd, so private film leaves room for those that it
+// hears.
+class Line {
+ public:
+  Line(const Hop& hop, Rate rate) : hop_(hop), rate_(rate) {}
+
+  Rate rate() const { return rate_; }
+
+  HeardGroups& groups() { return groups_; }
+
+  // When the next train may go.
+  Time open_at(Time now, Haste haste);
+  std::size_t train(Time now) const;
+  void carry(Time now, double bytes);
+  // When the last train really left.
+  void note_departure(Time at);
+  Time busy_until() const { return pace_at_; }
+
+ private:
+  using Left = HeardGroups::Left;
+
+  void forget_silent(Time now);
+  Duration time_for(Time now, double bytes, Left left) const;
+
+  const Hop& hop_;
+  Rate rate_;
+  HeardGroups groups_;
+  Time pace_at_;           // when what has been sent will have left the queue
+  Time soonest_at_;        // the same, if the groups that the box has left have stopped already
+  Duration last_takes_{};  // on the line
+};
+
+}  // namespace kvod::transport
