@@ -22,10 +22,10 @@ TEST(Scenario, ReadsEveryFileThatComesWithIt) {
 
 TEST(Scenario, DefaultsAreThoseOfFridayNight) {
   const auto defaults = [](const Scenario& of) {
-    const auto& [servers, nodes, server_streams, node_streams, buffer, box, flash, hub, speed] =
-        of.cluster;
-    return std::tuple(servers, nodes, server_streams, node_streams, buffer, box, flash, hub, speed,
-                      of.catalog.titles, of.catalog.shortest, of.catalog.longest,
+    const auto& [servers, nodes, server_streams, node_streams, buffer, box, flash, hub, lanes,
+                 speed] = of.cluster;
+    return std::tuple(servers, nodes, server_streams, node_streams, buffer, box, flash, hub, lanes,
+                      speed, of.catalog.titles, of.catalog.shortest, of.catalog.longest,
                       of.catalog.bitrate_kbps, of.catalog.fps, of.network.core, of.network.plant);
   };
   EXPECT_EQ(defaults(parse_scenario(kLeast)),
