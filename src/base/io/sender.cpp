@@ -75,8 +75,9 @@ class Message {
   bool copy_unsegmented(SendSockets& sockets) {
     if (size_ == 1) {
       auto* const start = static_cast<char*>(pieces_.front().iov_base);
-      for (size_ = 0; size_ < datagrams_; ++size_)
+      for (size_ = 0; size_ < datagrams_; ++size_) {
         pieces_[size_] = {start + size_ * stride_, stride_};
+      }
     }
     const std::size_t pieces_each = size_ / datagrams_;
     std::array<mmsghdr, kMaxSegments> singles;

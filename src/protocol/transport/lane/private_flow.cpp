@@ -166,8 +166,9 @@ Trains PrivateFlow::take(const Turn& turn) {
   // It saves a round trip, but no lease allows for it. A box that gets it with its first block
   // counts on it for the second.
   if (request_ == nullptr && film_->sent() == 0 && start_.blocks_left > 0) {
-    if (start_.blocks_left == Start::kBlocks)
+    if (start_.blocks_left == Start::kBlocks) {
       starts_with_parity_ = !start_.is_slow && !turn.contended;
+    }
     if (starts_with_parity_) {
       film_->add_parity(starting_parity(film_->block().shape(), loss_));
     }

@@ -33,7 +33,7 @@ class LaneSet {
 
   // Replaces what is in `reports`.
   void take_reports(std::vector<Report>& reports);
-  void add_report(Report report) { reports_.push_back(std::move(report)); }
+  void add_report(const Report& report) { reports_.push_back(report); }
   bool has_reports() const { return !reports_.empty(); }
   Time deadline() const;
 

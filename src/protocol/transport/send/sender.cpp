@@ -59,8 +59,9 @@ void Sender::close(Time now, StreamId id) {
 }
 
 void Sender::finish_showing(Time /*now*/, sharing::RiderId viewer) {
-  if (const Rider* rider = find_rider(viewer))
+  if (const Rider* rider = find_rider(viewer)) {
     lanes_.post(rider->lane, order::FinishShowing{viewer});
+  }
 }
 
 void Sender::drop(Time now, sharing::RiderId id) {
