@@ -1,2 +1,4 @@
-add_executable(parity_race parity_race.cpp)
-target_link_libraries(parity_race kvod_transport kvod_line)
+foreach(program IN ITEMS parity_race stored_parity)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} kvod_transport kvod_line)
+endforeach()

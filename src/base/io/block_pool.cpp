@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <bit>
 #include <boost/interprocess/managed_external_buffer.hpp>
 #include <cstring>
 #include <deque>
@@ -15,6 +17,15 @@ namespace kvod::io {
 namespace {
 
 constexpr std::size_t kTouchingThreads = 8;
+// So many blocks that have rested are kept whole, for the next one of their size. The best fit's
+// tree lies within the blocks, so each step through it misses the cache.
+constexpr std::size_t kMostReady = 128;
+
+// Up by less than a hundredth, so that real films' blocks come in few sizes too.
+std::size_t rounded(std::size_t bytes) {
+  const std::size_t step = std::max<std::size_t>(1, std::bit_floor(bytes) / 128);
+  return (bytes + step - 1) / step * step;
+}
 
 struct Unmap {
   std::size_t bytes;
@@ -44,12 +55,33 @@ struct BlockPool::State {
   struct Resting {
     Time until;
     void* address;
+    std::size_t bytes;
   };
 
   State(std::size_t bytes, bool reserved, Duration rest)
       : rest(rest),
         mapping(map(bytes, reserved)),
         best_fit(boost::interprocess::create_only, mapping.get(), bytes) {}
+
+  // Null if there is no room.
+  void* take(Time now, std::size_t bytes) {
+    for (auto block = resting.begin(); block != resting.end() && block->until <= now; ++block) {
+      if (block->bytes != bytes) continue;
+      void* address = block->address;
+      resting.erase(block);
+      return address;
+    }
+    if (void* address = best_fit.allocate(bytes, std::nothrow)) return address;
+    join_rested(now, 0);
+    return best_fit.allocate(bytes, std::nothrow);
+  }
+
+  // Gives the best fit all that have rested, but for the last `keep`.
+  void join_rested(Time now, std::size_t keep) {
+    for (; resting.size() > keep && resting[keep].until <= now; resting.pop_front()) {
+      best_fit.deallocate(resting.front().address);
+    }
+  }
 
   Duration rest;
   Mapping mapping;
@@ -75,11 +107,8 @@ void* BlockPool::do_allocate(std::size_t bytes, std::size_t alignment) {
   {
     const Time now = std::chrono::steady_clock::now();
     const std::lock_guard lock(state_->mutex);
-    std::deque<State::Resting>& resting = state_->resting;
-    for (; !resting.empty() && resting.front().until <= now; resting.pop_front()) {
-      state_->best_fit.deallocate(resting.front().address);
-    }
-    if (void* address = state_->best_fit.allocate(bytes, std::nothrow)) return address;
+    state_->join_rested(now, kMostReady);
+    if (void* address = state_->take(now, rounded(bytes))) return address;
   }
   return state_->heap->allocate(bytes, alignment);
 }
@@ -88,7 +117,7 @@ void BlockPool::do_deallocate(void* address, std::size_t bytes, std::size_t alig
   if (!holds(address)) return state_->heap->deallocate(address, bytes, alignment);
   const Time until = std::chrono::steady_clock::now() + state_->rest;
   const std::lock_guard lock(state_->mutex);
-  state_->resting.push_back({until, address});
+  state_->resting.push_back({until, address, rounded(bytes)});
 }
 
 }  // namespace kvod::io

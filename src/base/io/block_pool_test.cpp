@@ -4,8 +4,10 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <vector>
 
+#include "base/core/random.h"
 #include "protocol/wire/block.h"
 
 namespace kvod::io {
@@ -33,6 +35,24 @@ TEST(BlockPool, LetsAFreedBlockRestBeforeItsMemoryIsUsedAgain) {
   const BlockPool pool(1 << 20, false, std::chrono::hours(1));
   EXPECT_TRUE(pool.holds(block_of(900'000).datagrams().data()));
   EXPECT_FALSE(pool.holds(block_of(900'000).datagrams().data()));
+}
+
+TEST(BlockPool, NoTwoBlocksShareAByteThoughMemoryGoesToOnesOfNearlyTheSameSize) {
+  const BlockPool pool(4 << 20, false, Duration(0));
+  Random random(1);
+  std::vector<std::optional<wire::Block>> blocks(250);
+  for (int step = 0; step < 20'000; ++step) {
+    const std::size_t slot = random.below(blocks.size());
+    std::optional<wire::Block>& block = blocks[slot];
+    if (block) {
+      ASSERT_EQ(std::ranges::count(block->datagrams(), slot), block->datagrams().size());
+      block.reset();
+      continue;
+    }
+    ASSERT_TRUE(
+        pool.holds(block.emplace(block_of(8'000 + random.below(8'000))).datagram(0).data()));
+    std::ranges::fill(block->datagrams(), slot);
+  }
 }
 
 TEST(BlockPool, UnlessReservedTakesOnlyWhatIsUsed) {

@@ -64,17 +64,14 @@ void Gatherer::add(Time now, Address from, ByteView train, std::size_t stride) {
 
 // Takes the datagrams that lie where they belong, and returns the rest of the train.
 ByteView Gatherer::add_in_place(Time now, Address from, ByteView train, std::size_t stride) {
-  const std::optional<wire::PacketHeader> first = wire::read_header(first_of(train, stride));
-  Load* load = first ? find({from, first->block}) : nullptr;
-  if (load == nullptr) return train;
-  Haul::Run run{first->index, 0};
-  for (; !train.empty(); train = train.subspan(stride), ++run.count) {
-    const auto header = wire::read_header(first_of(train, stride));
-    if (!load->goes_on_with(header)) break;
-    if (load->haul.block->datagram(header->index).data() != train.data()) break;
-  }
-  if (run.count > 0) note(now, *load, run);
-  return train;
+  const auto packets = wire::Packets::read(train, stride, wire::all_of(wire::kMaxBatch));
+  Load* load = packets ? find({from, packets->first.block}) : nullptr;
+  if (load == nullptr || !load->goes_on_with(packets->first)) return train;
+  const std::size_t first = packets->first.index;
+  if (load->haul.block->datagram(first).data() != train.data()) return train;
+  const std::size_t count = packets->count();
+  note(now, *load, {first, count});
+  return train.subspan(count * packets->first.shape.datagram());
 }
 
 void Gatherer::note(Time now, Load& load, Haul::Run run) {
