@@ -54,6 +54,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 
 - [Racing the ways to repair](racing-the-ways-to-repair.md)
 - [How much parity a shared stream sends](how-much-parity.md)
+- [Parity with every block, against repair on request](parity-with-every-block.md)
 - [When every line loses a third](when-every-line-loses-a-third.md)
 - [Shared blocks and private bursts on one box's line](keeping-within-a-boxs-line.md)
 - [Shorter datagrams](shorter-datagrams.md)
@@ -70,6 +71,8 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Servers read films past the page cache](reading-films-from-disk.md)
 - [Sealing: one cipher call a block, or one a packet](sealing-a-block.md)
 - [One box at a time](one-box-at-a-time.md)
+- [Cheaper simulated boxes](cheaper-boxes.md)
+- [Film on its way in: a node's reading, a server's blocks, and flash](reading-and-sealing.md)
 
 ## The box
 

@@ -35,7 +35,7 @@ struct Options {
   bool every_frame = false;  // wake for each frame and report it as it is presented
   bool borrows = false;      // from an owner that keeps the film of many; see Observer::has
   // Otherwise it counts each block's packets and drops their payloads, so Observer::inspect sees no
-  // bytes. Only for load tests, where it saves half of a box's processor time.
+  // bytes. Only for load tests, where it saves a quarter of a box's processor time.
   bool opens_blocks = true;
   std::optional<Decoder> decoder;  // if there is one, the owner must call `showing`
   // For a player at a distance, with a buffer of unknown depth: the saved position is only ever
