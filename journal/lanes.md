@@ -32,6 +32,9 @@ What made it hard is that a group ties boxes of different lanes together. Each t
 | One atomic clock, which leased film may push further ahead than spare film | Exact and short, but it is state that threads share, so a simulation would not have its races |
 | **The head books each lease against its lane, and deals out the spare equally** | Built. No lane can count the whole node's last second, so several keep 1% free for their bursts |
 
+That margin was at first a quarter of a very small budget, since each lane could make up 160 KB. With three lanes forced on small simulated nodes, `cold-start` and `full-buffer-breaks-pictures` each
+failed on 7 seeds of 8. Several lanes now make up 3 ms at most, and both pass on 16 of 16. The other 21 hard scenarios that were tried passed at once.
+
 ## What each change gained
 
 Run on 16 cores of a busy machine, once each: one node, 4,000 viewers at 6 Mbit/s, 1% loss, with the refusal of newcomers by strain switched off. Microseconds for each viewer-second.

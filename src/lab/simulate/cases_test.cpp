@@ -55,6 +55,13 @@ TEST(Lanes, KeepThePromisesAndReplay) {
   EXPECT_FALSE(histories[0] == histories[2]);
 }
 
+TEST(Lanes, SendAllThatAFullNodeHasLeased) {
+  const Scratch scratch;
+  const Scenario scenario = load_scenario(kFolder / "hard/cold-start.toml", {"cluster.lanes=3"});
+  const Report report = simulate(scenario, scratch.path());
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+}
+
 INSTANTIATE_TEST_SUITE_P(OldBugs, Case, testing::ValuesIn(files_in("old-bugs")), name_of_case);
 INSTANTIATE_TEST_SUITE_P(Hard, Case, testing::ValuesIn(files_in("hard")), name_of_case);
 

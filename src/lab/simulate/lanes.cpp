@@ -27,6 +27,15 @@ void Lanes::post(std::size_t lane, Task task) {
   deliver(lanes_.at(lane).host, lanes_.at(lane).reached_at, std::move(task));
 }
 
+Duration Lanes::take_longest_work() {
+  Duration longest{};
+  for (Lane& lane : lanes_) {
+    const Duration worked = lane.host.cpu()->busy_so_far(scheduler_.now());
+    longest = std::max(longest, worked - std::exchange(lane.worked, worked));
+  }
+  return longest;
+}
+
 void Lanes::deliver(Host& host, Time& reached_at, Task task) {
   const Seconds longest = random_.chance(kChanceOfWaiting) ? kLongestWait : kNap;
   reached_at = std::max(reached_at, scheduler_.now() + to_duration(random_.between(0, longest)));

@@ -21,6 +21,9 @@ class Lanes final : public wire::Lanes {
   void post(std::size_t lane, Task task) override;
   void post_to_head(Task task) override { deliver(head_, head_reached_at_, std::move(task)); }
 
+  // How long the busiest has worked since the last call. They must have processors.
+  Duration take_longest_work();
+
  private:
   struct Lane final : wire::Network {
     Lane(Host& its_host, Port& its_port) : host(its_host), port(its_port) {}
@@ -33,6 +36,7 @@ class Lanes final : public wire::Lanes {
     Host& host;
     Port& port;
     Time reached_at;  // by the last task that was posted to it
+    Duration worked{};
   };
 
   void deliver(Host& host, Time& reached_at, Task task);

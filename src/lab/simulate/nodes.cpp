@@ -125,7 +125,8 @@ class AccessNode final : public Node, private store::SessionStore {
   void weigh(Duration busy_before) {
     world_.scheduler.after(kWeighEvery, [this, busy_before] {
       const Duration busy = host_.cpu()->busy_so_far(world_.scheduler.now());
-      const double strain = to_seconds(busy - busy_before) / to_seconds(kWeighEvery);
+      const Duration busiest = std::max(busy - busy_before, lanes_->take_longest_work());
+      const double strain = to_seconds(busiest) / to_seconds(kWeighEvery);
       if (host_.running()) host_.run([this, strain](Time now) { node_->note_strain(now, strain); });
       weigh(busy);
     });

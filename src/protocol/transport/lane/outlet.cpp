@@ -14,22 +14,23 @@ constexpr Seconds kLongestTrain = 0.003;
 constexpr Duration kBusyFor = std::chrono::milliseconds(50);
 constexpr std::size_t kPaddingPackets = 43;
 
-Duration most_made_up(double rate) {
-  return to_duration(std::max(kRestOfQueue, kRestOfQueueBytes / rate));
+// Several lanes must leave as much of the budget unused, which a small node could not spare.
+Duration most_made_up(double rate, bool is_only_lane) {
+  return to_duration(std::max(kRestOfQueue, is_only_lane ? kRestOfQueueBytes / rate : 0));
 }
 
 }  // namespace
 
 Duration Outlet::most_ahead(double budget, std::size_t lanes) {
   const auto packets = static_cast<double>(lanes * wire::kMaxPayload);
-  return kBurst + to_duration(kLongestTrain + packets / budget) + most_made_up(budget);
+  return kBurst + to_duration(kLongestTrain + packets / budget) + most_made_up(budget, lanes == 1);
 }
 
 void Outlet::set_limits(const order::Limits& limits) {
   // What has been sent under the old budget is not held against the new one.
   if (std::exchange(budget_, limits.budget) > limits.budget) window_ = SlidingWindow(kWindow);
   rate_ = limits.share * limits.rate;
-  most_made_up_ = most_made_up(limits.rate);
+  most_made_up_ = most_made_up(limits.rate, limits.share == 1);
   pace_at_ = std::max(pace_at_, limits.silent_until);
   padding_rate_ = limits.share * limits.padding;
   nobody_ = limits.nobody;

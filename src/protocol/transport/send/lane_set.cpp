@@ -7,11 +7,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Of a core, for each stream, with the kernel's part. journal/lanes.md has the measurements.
-constexpr double kStreamCost = 50e-6;
-constexpr double kKbpsCost = 25e-9;
-constexpr double kWorthAThread = 0.2;
-constexpr double kMostForAThread = 0.6;
+// In streams of the usual bit rate, each of which takes a lane about 300 µs a second. A lane must
+// have time left when its node is full. journal/lanes.md has the measurements.
+constexpr double kWorthAThread = 1000;
+constexpr double kMostForAThread = 2000;
+constexpr double kUsualKbps = 6000;
+constexpr double kCostAtNoRate = 0.25;  // of the usual
 
 constexpr Duration kVerySoon = 800ms;
 constexpr Duration kLongWait = 150ms;
@@ -21,8 +22,9 @@ constexpr Duration kLongSilence = 100ms;
 }  // namespace
 
 std::size_t lanes_for(Rate budget, double bitrate_kbps) {
-  const double cores = to_streams(budget) * (kStreamCost + kKbpsCost * bitrate_kbps);
-  return cores < kWorthAThread ? 0 : 1 + static_cast<std::size_t>(cores / kMostForAThread);
+  const double cost = kCostAtNoRate + (1 - kCostAtNoRate) * bitrate_kbps / kUsualKbps;
+  const double streams = to_streams(budget) * cost;
+  return streams < kWorthAThread ? 0 : 1 + static_cast<std::size_t>(streams / kMostForAThread);
 }
 
 // A lane and its post. Only that lane's thread may call it, but for `send`.

@@ -13,7 +13,7 @@ using sharing::RiderId;
 
 TEST(Lanes, FollowTheBudgetAndTheBitRate) {
   EXPECT_EQ(lanes_for(from_streams(750), 6000), 0);
-  EXPECT_EQ(lanes_for(from_streams(11'000), 60), 1);
+  EXPECT_EQ(lanes_for(from_streams(4200), 60), 1);
   EXPECT_GT(lanes_for(from_streams(22'000), 6000), lanes_for(from_streams(11'000), 6000));
 }
 
