@@ -55,6 +55,28 @@ absl::flat_hash_map<Address, Role> roles_in(const cluster::Cluster& cluster) {
   return roles;
 }
 
+// Only the events that have happened since `before`.
+Json events_since(const Json& before, const Json& status) {
+  const Json earlier = before.contains("events") ? before["events"] : Json::object();
+  const Json totals = status.value("events", Json::object());
+  Json counts = Json::object();
+  for (const auto& [name, total] : totals.items()) {
+    const std::uint64_t count = total.get<std::uint64_t>() - earlier.value(name, std::uint64_t{0});
+    if (count > 0) counts[name] = count;
+  }
+  return counts;
+}
+
+// What `bench/timeline` shows of an access node.
+Json state_in(const Json& status) {
+  if (!status.contains("sessions")) return Json::object();
+  return {{"sessions", status["sessions"]},
+          {"serving", status["serving"]},
+          {"busy", status["busy"]},
+          {"waiting", status["policy"]["waiting_controls"]},
+          {"feeds", status["policy"]["feeds"]}};
+}
+
 class TestBench final : public daemon::Harness {
  public:
   TestBench(const cluster::Cluster& cluster, cluster::NodeName name, io::Loop& loop, io::Port& port)
@@ -135,6 +157,8 @@ class TestBench final : public daemon::Harness {
                     {"joins", link_.take_joins()},
                     {"titles", link_.take_titles()},
                     {"levels", levels_in(status)},
+                    {"events", events_since(last_status_, status)},
+                    {"state", state_in(status)},
                     {"buffer_s", std::exchange(most_buffered_, status.value("buffered", 0.0))}};
     usage_file_ << line.dump() << '\n' << std::flush;
     last_status_ = status;
