@@ -46,6 +46,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A node that runs late](a-node-that-runs-late.md)
 - [Booking processor time](booking-processor-time.md)
 - [A late node does less](a-late-node-does-less.md)
+- [Nobody asks for film that is only late](nobody-asks-for-late-film.md)
 - [A simulator with processors](a-simulator-with-processors.md)
 - [Types for rates and lengths](types-for-rates-and-lengths.md)
 - [A street goes dark](a-street-goes-dark.md)

@@ -78,4 +78,4 @@ Run on 34d43c9d, which lacks the two cures above, on 32 cores with nothing else 
 | Its gap frames | 12.1 million | 0 | 0 |
 
 No run showed a wrong frame or lost a save. In one run of 1de9a906, the stop of 1 s healed in 8 s, so one of the later changes may have done harm.
-The first suspect is standing aside: a node that is the last to catch up would send 4,375 boxes to peers that have only just done so. That has not been tested.
+The first suspect is standing aside: a node that is the last to catch up would send 4,375 boxes to peers that have only just done so. [That guess was wrong](nobody-asks-for-late-film.md).

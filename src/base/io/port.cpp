@@ -68,8 +68,8 @@ Port::State::State(Udp::State& udp, Address address)
     watches_.emplace_back(udp.loop, socket.fd.get(), [this, &socket](Time now) {
       this->udp.read_unicast(now, socket, *this);
     });
-    // A node's links and boxes must not wait their turn among thousands of groups.
-    if (lanes->size() > 1 && &socket - lanes->data() < kControlLanes) watches_.back().make_urgent();
+    // A node's links, boxes and unicast film must not wait their turn among thousands of groups.
+    if (lanes->size() > 1) watches_.back().make_urgent();
   }
 }
 

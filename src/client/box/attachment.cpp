@@ -92,7 +92,7 @@ void Attachment::note_lost(Time now) {
 Time Attachment::want_due() const {
   if (copies_owed_ > 0) return sent_;
   if (unanswered_ > kDeafAfter) return sent_ + kSlowRepeat;
-  Duration interval = pressed_ ? kKeepAlive : kPatientKeepAlive;
+  Duration interval = pressed_ && !busy_ ? kKeepAlive : kPatientKeepAlive;
   if (unanswered_ > 0) interval = kAnswerWait;
   if (!granted() && in_crowd_) {
     interval = std::min(interval, kCrowdRepeat);
@@ -100,7 +100,7 @@ Time Attachment::want_due() const {
     interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
   }
   if (polls_ && !beacons_.ever_heard()) interval = std::min(interval, kPoll);
-  if (busy_ || is_excused(sent_)) interval = std::max(interval, busy_repeat_);
+  if (is_late(sent_)) interval = std::max(interval, busy_repeat_);
   return std::min(sent_ + interval, std::max(silent_at(), sent_ + kRepeat));
 }
 

@@ -63,6 +63,7 @@ class Attachment {
   bool slow() const { return slow_; }
   // It says that it is catching up, and that commands wait their turn.
   bool busy() const { return busy_; }
+  bool is_late(Time now) const { return busy_ || is_excused(now); }
   // It says that its peers are no better off.
   bool peers_busy() const { return peers_busy_; }
   bool out_of_touch() const { return out_of_touch_; }  // with the store

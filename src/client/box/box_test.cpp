@@ -211,13 +211,31 @@ TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
     buffer.reserve({wire::Track::kPlay, 1}, {})->whole = passed_over;
     intake.expect({}, {{{wire::Track::kPlay, 0}, now + 1s}});
     intake.restart(now);
-    EXPECT_EQ(intake.take_asks(now, {}).fetch.holes_size(), passed_over ? 1 : 0);
+    EXPECT_EQ(intake.take_asks(now, {}, false).fetch.holes_size(), passed_over ? 1 : 0);
     int datagrams = 0;
     for (const Time due = now + 1s; now < due; now += 10ms) {
-      const Intake::Asks asks = intake.take_asks(now, {});
+      const Intake::Asks asks = intake.take_asks(now, {}, false);
       datagrams += asks.fetch.holes().empty() ? 0 : asks.copies;
     }
     EXPECT_EQ(datagrams, passed_over ? 19 : 5);
+  }
+}
+
+TEST_F(BoxTest, SeldomAsksALateNodeForABlockThatItHasNotPassedOver) {
+  const Title title{.id = TitleId{7}, .timeline = {.extent = {.end = 1000}}};
+  for (const bool passed_over : {false, true}) {
+    ClientBuffer buffer(title.timeline, 4);
+    Intake intake(title, buffer, true);
+    buffer.reserve({wire::Track::kPlay, 1}, {})->whole = passed_over;
+    intake.expect({}, {{{wire::Track::kPlay, 0}, now + 1s}});
+    intake.restart(now);
+    EXPECT_EQ(intake.take_asks(now, {}, true).fetch.holes_size(), passed_over ? 1 : 0);
+    if (passed_over) continue;
+    int asks = 0;
+    for (const Time until = now + 4s; now < until; now += 10ms) {
+      asks += intake.take_asks(now, {}, true).fetch.holes_size();
+    }
+    EXPECT_EQ(asks, 2);
   }
 }
 

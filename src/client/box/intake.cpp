@@ -9,6 +9,9 @@ constexpr Duration kPlayNotice = 1200ms;  // well inside the lead, so streams co
 constexpr Duration kScanNotice = 600ms;
 constexpr Duration kPatience = 130ms;  // a full line carries a block at least every 100 ms
 constexpr Duration kSlowestRetry = 400ms;
+// A late node has the block in its queue. All its boxes lack film at once, and their asks would
+// take the time in which it could catch up.
+constexpr Duration kPatienceWhenLate = 1500ms;
 
 // A box flees once it is short by a block and this much. It is taken to have been short for a while
 // when it first lacks a block, since that should have come well before.
@@ -104,11 +107,11 @@ void Intake::suspect_holes_before(Time now, BlockIndex block) {
   }
 }
 
-Intake::Asks Intake::take_asks(Time now, const Reception& reception) {
+Intake::Asks Intake::take_asks(Time now, const Reception& reception, bool is_late) {
   Asks asks;
   auto& [fetch, copies] = asks;
   next_ask_ = kNever;
-  ask_for_needs(now, reception, asks);
+  ask_for_needs(now, reception, is_late, asks);
   lacking_since_ = lacking() ? std::min(lacking_since_, now) : kNever;
   ask_for_suspects(now, reception, fetch);
   for (const transport::Hole& hole : reassembler_.take_holes(now)) {
@@ -121,7 +124,7 @@ Intake::Asks Intake::take_asks(Time now, const Reception& reception) {
   return asks;
 }
 
-void Intake::ask_for_needs(Time now, const Reception& reception, Asks& asks) {
+void Intake::ask_for_needs(Time now, const Reception& reception, bool is_late, Asks& asks) {
   for (const auto& [piece, due] : needs_) {
     if (buffer_.whole(piece) != nullptr) continue;
     const bool pulled = piece.track == wire::Track::kScan;
@@ -130,7 +133,7 @@ void Intake::ask_for_needs(Time now, const Reception& reception, Asks& asks) {
       continue;
     }
     auto missing = std::ranges::find(missing_, piece, &Missing::piece);
-    if (missing == missing_.end()) missing = missing_.insert(missing, {piece, now});
+    if (missing == missing_.end()) missing = missing_.insert(missing, {piece, now, now});
     if (under_way(piece)) continue;
 
     // If the film after it has come, the node is at work, and the block or the asks were lost.
@@ -142,7 +145,13 @@ void Intake::ask_for_needs(Time now, const Reception& reception, Asks& asks) {
       missing->ask_after =
           std::max(missing->ask_after, reception.last_before(piece.index) + kPatience);
     }
+    if (const Time in_doubt = std::max(missing->noticed, progress_) + kPatienceWhenLate;
+        is_late && !pulled && !passed_over && now < in_doubt) {
+      next_ask_ = std::min(next_ask_, in_doubt);
+      continue;
+    }
     if (now >= missing->ask_after) {
+      missing->noticed = now;
       if (asks.fetch.ByteSizeLong() <= kFetchBytes) add_hole(asks.fetch, piece);
       const bool unheard = passed_over && now < due && missing->asks >= kPlainAsks;
       if (unheard) asks.copies = kInsistentCopies;

@@ -34,7 +34,8 @@ class Intake final : private transport::Reassembler::Owner {
     int copies = 1;
   };
   // Nothing is asked for that may only be waiting behind the film that `reception` has seen.
-  Asks take_asks(Time now, const Reception& reception);
+  // Nor is a node that `is_late` asked for a block that it has not passed over, while film comes.
+  Asks take_asks(Time now, const Reception& reception, bool is_late);
   Time deadline() const { return std::min(next_ask_, reassembler_.deadline()); }
 
   bool lacking() const { return !missing_.empty(); }
@@ -57,6 +58,7 @@ class Intake final : private transport::Reassembler::Owner {
   struct Missing {
     Piece piece;
     Time ask_after;
+    Time noticed;  // or last asked for
     int asks = 0;
   };
 
@@ -65,7 +67,7 @@ class Intake final : private transport::Reassembler::Owner {
   void assembled(Time now, wire::BlockRef block) override;
 
   void suspect_holes_before(Time now, BlockIndex block);
-  void ask_for_needs(Time now, const Reception& reception, Asks& asks);
+  void ask_for_needs(Time now, const Reception& reception, bool is_late, Asks& asks);
   void ask_for_suspects(Time now, const Reception& reception, wire::Fetch& fetch);
   Time short_since() const;
   bool needed(Piece piece) const;

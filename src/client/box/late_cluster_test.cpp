@@ -14,6 +14,13 @@ class LateCluster : public Field {
     run(3s);
   }
 
+  // So many can hold a node up.
+  void seat_crowd() {
+    add_node("", 400);
+    run(500ms);
+    seat(nodes.size() - 1, 104);
+  }
+
   // Processes do not all get a processor at the same moment: here the servers are the last to.
   void stop_everything(Duration length) {
     now += length;
@@ -55,9 +62,50 @@ TEST_F(LateCluster, AShortStopOfEverythingCostsNoLinkAndNoSession) {
   expect_all_to_play_at_home();
 }
 
-TEST_F(LateCluster, AfterALongStopEachBoxIsStartedOnceAndAtItsOwnNode) {
-  for (const std::size_t home : {0, 1, 2}) seat(home, 4);
+TEST_F(LateCluster, NoServerIsAskedForFilmThatIsOnlyLate) {
+  seat_crowd();
+  stop_everything(1s);
+  run(4s);
+  EXPECT_EQ(in_all("blocks_overdue"), 0);
+  expect_all_to_play_at_home();
+}
+
+TEST_F(LateCluster, ALateNodeIsStillAskedForABlockThatItHasPassedOver) {
+  seat(0, 40);
+  strain(1, 2s);
+  homes[0].line_loss = loses_film;
+  strain(1, 600ms);
+  homes[0].line_loss = {};
+  strain(1, 9s);
+  EXPECT_GT(nodes[0].status().sent.repair, 0);
+  EXPECT_TRUE(homes[0].unharmed());
+}
+
+TEST_F(LateCluster, ANodeLeavesAGroupOnlyOnceItHasReadItsFilm) {
+  for (int viewer = 0; viewer < 2; ++viewer) watch(options(viewer));
+  run(5s);
+  const std::size_t groups = nodes[0].groups.size();
+  nodes[0].behind_since = now;
+  for (Home& home : homes) home.box.close(now);
+  run(2s);
+  EXPECT_EQ(nodes[0].groups.size(), groups);
+  nodes[0].behind_since = kNever;
+  run(100ms);
+  EXPECT_LT(nodes[0].groups.size(), groups);
+}
+
+TEST_F(LateCluster, AStopThatOutlastsEveryLeadCostsNoLinkNoSessionAndNoFrame) {
+  seat_crowd();
   stop_everything(5s);
+  run(15s);
+  EXPECT_EQ(in_all("link_down") + in_all("adoptions"), 0);
+  for (const Home& home : homes) EXPECT_EQ(home.interruptions, 1);
+  expect_all_to_play_at_home();
+}
+
+TEST_F(LateCluster, AfterAVeryLongStopEachBoxIsStartedOnceAndAtItsOwnNode) {
+  for (const std::size_t home : {0, 1, 2}) seat(home, 4);
+  stop_everything(15s);
   run(4s);
   EXPECT_EQ(in_all("adoptions"), homes.size());
   expect_all_to_play_at_home();

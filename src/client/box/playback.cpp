@@ -13,6 +13,7 @@ constexpr std::size_t kMaxTicketBytes = 256;  // it must fit in every Want
 // Between asks of a busy node, and of one that has yet to start the film that they are for.
 constexpr Duration kBusyFetch = std::chrono::milliseconds(250);
 constexpr Duration kQueuedFetch = std::chrono::seconds(1);
+constexpr Duration kTimeToGainALead = std::chrono::seconds(2);
 constexpr Duration kNearlyDry = std::chrono::milliseconds(500);
 constexpr Duration kLongestRetry = std::chrono::minutes(1);
 constexpr Duration kBlankPatience = std::chrono::seconds(1);
@@ -384,7 +385,11 @@ void Playback::fetch(Time now) {
   intake_.expect(outlook, std::move(needs));
   if (now < may_fetch_at_) return;
 
-  auto [asks, copies] = intake_.take_asks(now, roaming_->source().reception());
+  const Attachment& source = roaming_->source();
+  // A box whose control has just been granted has no lead to be patient with, and few are so
+  // placed.
+  const bool is_patient = source.is_late(now) && now >= withhold_until_ + kTimeToGainALead;
+  auto [asks, copies] = intake_.take_asks(now, source.reception(), is_patient);
   if (asks.holes().empty() || breaker_.resting()) return;
   if (roaming_->current().busy()) {
     const bool unfed = playout_.in_gap() && !roaming_->current().granted();

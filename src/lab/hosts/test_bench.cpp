@@ -70,11 +70,9 @@ Json events_since(const Json& before, const Json& status) {
 // What `bench/timeline` shows of an access node.
 Json state_in(const Json& status) {
   if (!status.contains("sessions")) return Json::object();
-  return {{"sessions", status["sessions"]},
-          {"serving", status["serving"]},
-          {"busy", status["busy"]},
-          {"waiting", status["policy"]["waiting_controls"]},
-          {"feeds", status["policy"]["feeds"]}};
+  return {{"sessions", status["sessions"]}, {"serving", status["serving"]},
+          {"busy", status["busy"]},         {"waiting", status["policy"]["waiting_controls"]},
+          {"capacity", status["capacity"]}, {"feeds", status["policy"]["feeds"]}};
 }
 
 class TestBench final : public daemon::Harness {

@@ -22,6 +22,9 @@ constexpr Duration kDrainGrace = 3s;  // for the last box to move before the bea
 // The box has asked again since, or is about to. A queue of such requests would never get shorter.
 constexpr Duration kStaleRequest = 250ms;
 
+// With a third of its time to spare, it takes so many times a pause to send what fell due in it.
+constexpr int kCatchUpInPauses = 2;
+
 transport::Hop plant_of(const Config& config) {
   return {transport::Hop::Kind::kPlant, config.streams, config.bitrate_kbps, config.groups};
 }
@@ -76,7 +79,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       upstream_.hear_beacon(now, from);
     } else if (!wire::Rejection::may_answer(datagram)) {
       ++counters_["datagram_malformed"];
-    } else if (gauges_.pace() != Pace::kPunctual && now > boxes_.arrival(now) + kStaleRequest) {
+    } else if (is_stale(now)) {
       ++counters_["requests_stale"];
     } else if (const auto received = boxes_.receive(now, from, datagram)) {
       answer(now, received->caller, received->message);
@@ -97,6 +100,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   void advance(Time now) {
     wake(now);
     if (now >= beat_at_) beat(now);
+    if (links_.awaits_verdict()) return links_.advance(now);
     if (now >= policy_.deadline()) policy_.advance(now);
     registry_.advance(now);
     sessions_.advance(now);
@@ -109,6 +113,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   Time deadline() const {
+    if (links_.awaits_verdict()) return std::min(beat_at_, links_.deadline());
     return std::min({beat_at_, policy_.deadline(), registry_.deadline(), sessions_.deadline(),
                      gauges_.panel().deadline(), sender_.deadline(), fetcher_.deadline(),
                      links_.deadline()});
@@ -211,11 +216,17 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   void wake(Time now) {
-    now_ = now;
+    const Duration pause = now - std::min(now, std::exchange(now_, now));
     if (links_.check_for_pause(now)) {
       // The boxes have gone elsewhere, and sending what fell due meanwhile would be a burst.
       sessions_.forget_all(now);
       beacon_.restart();
+      gauges_.catch_up_until(now);
+    } else if (pause >= to_duration(sharing::kLead)) {
+      // Every picture has stopped. Starting them all afresh would cost more than the node has.
+      sessions_.forgive(pause);
+      policy_.stood_still(now, pause);
+      gauges_.catch_up_until(now + kCatchUpInPauses * pause);
     }
     // Signs of life come before a backlog of datagrams, however long that is.
     if (beat_at_ != Time{} && now >= beat_at_ + Beacon::kPeriod) {
@@ -224,9 +235,17 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     }
   }
 
+  bool is_stale(Time request_read_at) const {
+    if (links_.awaits_verdict()) return true;
+    return gauges_.pace() != Pace::kPunctual &&
+           request_read_at > boxes_.arrival(request_read_at) + kStaleRequest;
+  }
+
   void beat(Time now) {
     links_.review(now, directory_);
-    gauges_.review(now, now - std::exchange(beat_at_, now + Beacon::kPeriod), links_.lateness());
+    const Duration lag = now - std::exchange(beat_at_, now + Beacon::kPeriod);
+    gauges_.review(now, lag, links_.lateness());
+    supply_.set_late(now, gauges_.pace() != Pace::kPunctual);
     sessions_.set_pace(gauges_.pace());
     sessions_.set_shortage(gauges_.is_overloaded()            ? Shortage::kOverloaded
                            : policy_.has_time_for_newcomers() ? Shortage::kNone
@@ -248,7 +267,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     beacon_.announce(now, links_.count_up(), now >= retire_at_ || straggler_.stands_aside(now),
                      who);
     if (flash_) flash_->review(now);
-    buffer_.tidy(now);
+    // After a hold-up, film that has fallen due looks spare until the sender has had its turn.
+    if (lag < to_duration(sharing::kLead) / 2 && !links_.awaits_verdict()) buffer_.tidy(now);
   }
 
   Beacon::ShortOfTime short_of_time(Time now) const {

@@ -81,12 +81,13 @@ Findings Gauges::findings() const {
   return {link_.finding(), processors_.finding()};
 }
 
-Pace Gauges::judge_pace(Duration lateness) const {
+Pace Gauges::judge_pace(Time now, Duration lateness) const {
   // After so long a hold-up, boxes have begun to ask whether the node is alive.
   constexpr Duration kNoticed = std::chrono::milliseconds(100);
   if (cpu_.is_limited() || processors_.is_spent()) return Pace::kBusy;
-  const bool held_up = lateness >= kNoticed && sessions_.size() >= transport::CpuMeter::kCrowd;
-  return held_up ? Pace::kCatchingUp : Pace::kPunctual;
+  const bool held_up = lateness >= kNoticed || now < catches_up_until_;
+  return held_up && sessions_.size() >= transport::CpuMeter::kCrowd ? Pace::kCatchingUp
+                                                                    : Pace::kPunctual;
 }
 
 void Gauges::review(Time now, Duration lag, Duration lateness) {
@@ -104,7 +105,7 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   const Duration beat = Beacon::kPeriod + std::clamp<Duration>(lag, 0ms, 2 * Beacon::kPeriod);
   const bool is_short = cpu_.is_late() || processors_.is_strained();
   short_for_ = std::clamp<Duration>(short_for_ + (is_short ? beat : -beat / 2), 0s, 2 * kHiccup);
-  pace_ = judge_pace(lateness);
+  pace_ = judge_pace(now, lateness);
   const capacity::Allowance allowance = this->allowance(now);
   orders.padding = std::min({orders.padding, processors_.capacity(), allowance.with_starts});
   // The sender keeps the link's pace, since a late node must send much in each of its few turns.

@@ -20,6 +20,8 @@ class Gauges {
   // Every 50 ms or so. `lag`: how long after its time this call has come.
   // `lateness`: the longest that the node has lately been held up.
   void review(Time now, Duration lag, Duration lateness);
+  // It counts as late until then, however punctual its timers are.
+  void catch_up_until(Time until) { catches_up_until_ = until; }
   Pace pace() const { return pace_; }
   void note_strain(Time now, double strain);
   // It has not kept up for longer than a hiccup lasts, so it takes no newcomer and no homecoming.
@@ -36,7 +38,7 @@ class Gauges {
  private:
   void recall_findings(Time now);
   capacity::Allowance allowance(Time now) const;
-  Pace judge_pace(Duration lateness) const;
+  Pace judge_pace(Time now, Duration lateness) const;
 
   Config config_;
   const Directory& directory_;
@@ -48,6 +50,7 @@ class Gauges {
   transport::LinkMeter link_;
   EchoPanel panel_;
   sharing::AccessLimits limits_;  // that policy was last given
+  Time catches_up_until_ = Time::min();
   Pace pace_ = Pace::kPunctual;
   Duration short_for_{};  // grows while it is late or spent, and shrinks otherwise
 };

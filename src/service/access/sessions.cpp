@@ -256,6 +256,10 @@ void Sessions::forget_all(Time now) {
   while (!sessions_.empty()) close(now, sessions_.begin()->second, Ending::kForgotten);
 }
 
+void Sessions::forgive(Duration pause) {
+  for (auto& [viewer, session] : sessions_) session.heard += pause;
+}
+
 void Sessions::close(Time now, Session& session, Ending ending,
                      std::optional<wire::RefusalCode> stopped_by) {
   reporter_.finish(now, session, stopped_by);

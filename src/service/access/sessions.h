@@ -49,6 +49,8 @@ class Sessions {
   void watch_peers(std::function<bool(Time, AccessId)> is_lost) { is_lost_ = std::move(is_lost); }
   // The boxes keep their standing, and may come back at once.
   void forget_all(Time now);
+  // The node could not hear them for so long.
+  void forgive(Duration pause);
 
   void advance(Time now);
   Time deadline() const { return agenda_.next(); }

@@ -7,6 +7,8 @@ namespace {
 
 constexpr int kMaxHoles = 32;  // in one Fetch
 constexpr BlockIndex kLongestHole = 32;
+constexpr BlockIndex kNextFew = 3;
+constexpr Duration kPatienceWhenLate = std::chrono::seconds(2);
 constexpr Duration kRingsKept = std::chrono::milliseconds(40);
 // A scan shows a picture every 0.24 s, and is charged a little less than that for each.
 constexpr Seconds kPictureCharge = 0.216;
@@ -31,9 +33,23 @@ void Supply::expect(Time now, const wire::BlockName& name) {
 }
 
 void Supply::overdue(Time now, const wire::BlockName& name) {
-  if (fetcher_.pursue(now, name)) return;
+  if (fetcher_.pursue(now, name) || may_yet_come(now, name)) return;
   const std::optional<sharing::RingView> ring = ring_with(now, name);
   if (fetcher_.fetch(now, name, ring ? ring->server : std::nullopt)) ++counters_["blocks_overdue"];
+}
+
+// A stream that is behind brings the next few blocks within kPatienceWhenLate, and in order.
+bool Supply::may_yet_come(Time now, const wire::BlockName& name) {
+  if (!late_ || buffer_.holds_any(name, name.index + kNextFew)) return false;
+  return now < overdue_since_.try_emplace(name, now).first->second + kPatienceWhenLate;
+}
+
+void Supply::set_late(Time now, bool late) {
+  late_ = late;
+  if (now < tidy_at_) return;
+  tidy_at_ = now + kPatienceWhenLate;
+  absl::erase_if(overdue_since_,
+                 [now](const auto& entry) { return now > entry.second + 2 * kPatienceWhenLate; });
 }
 
 void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {

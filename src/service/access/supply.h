@@ -29,6 +29,9 @@ class Supply final : public transport::BlockSource, public SynchBuffer::Readers 
   void note_use(Time now, const wire::BlockName& name) override { buffer_.use(now, name); }
   void overdue(Time now, const wire::BlockName& name) override;
 
+  // A node that is late has yet to read much of what seems overdue, or its servers to send it.
+  void set_late(Time now, bool late);
+
   void serve(Time now, Session& session, const wire::Fetch& fetch);
   std::vector<BlockRange> pins(Time now, TitleId title, Track track) const override;
   std::vector<sharing::Reading> readings(Time now, TitleId title) const override;
@@ -38,6 +41,7 @@ class Supply final : public transport::BlockSource, public SynchBuffer::Readers 
   bool repair(Time now, const Session& session, const wire::BlockName& name,
               const wire::Hole& hole);
   bool is_on_flash(const wire::BlockName& name) const { return flash_ && flash_->serves(name); }
+  bool may_yet_come(Time now, const wire::BlockName& name);
   std::optional<sharing::RingView> ring_with(Time now, const wire::BlockName& name);
 
   const Directory& directory_;
@@ -49,6 +53,9 @@ class Supply final : public transport::BlockSource, public SynchBuffer::Readers 
   transport::Counters& counters_;
   absl::flat_hash_map<std::pair<TitleId, Track>, std::vector<sharing::RingView>> rings_;
   Time rings_listed_at_;
+  bool late_ = false;
+  absl::flat_hash_map<wire::BlockName, Time> overdue_since_;  // while it is late
+  Time tidy_at_{};
 };
 
 }  // namespace kvod::access

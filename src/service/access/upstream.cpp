@@ -16,6 +16,7 @@ namespace {
 constexpr Seconds kDriftTolerance = 0.03;
 
 constexpr Duration kReviewEvery = std::chrono::milliseconds(1500);  // five link timeouts
+constexpr Duration kLongestUnread = std::chrono::seconds(4);        // no viewer waits longer
 constexpr int kDeafAfter = 10;                                      // beacons
 
 }  // namespace
@@ -81,6 +82,7 @@ void Upstream::review_beacons(Time now) {
   const bool in_doubt =
       std::ranges::count(std::views::values(servers_), kDeafAfter / 2, &Server::beacons_missed) > 0;
   for (auto& [id, server] : servers_) {
+    leave_groups(now, server);
     if (in_doubt || !links_.may_rest(id)) listen(now, id, server, true);
     if (server.listening && server.beacons_missed <= kDeafAfter && !is_excused(now, id)) {
       ++server.beacons_missed;
@@ -180,6 +182,19 @@ void Upstream::clock_read(Time now, PeerId id, Seconds offset) {
   for (const wire::link::Message& each : again) message(now, id, each);
 }
 
+// A late node reads its links before its film. To leave at once would throw away the group's last
+// blocks, unread, and each would have to be fetched again.
+void Upstream::leave_groups(Time now, Server& server) {
+  for (; !server.leaves.empty(); server.leaves.pop_front()) {
+    const auto [ordered_at, group] = server.leaves.front();
+    if (ordered_at > std::max(network_.caught_up_at(now), now - kLongestUnread)) return;
+    if (server.joins.contains(group) && --server.joins[group] == 0) {
+      server.joins.erase(group);
+      network_.leave(group);
+    }
+  }
+}
+
 void Upstream::regroup(Time now, PeerId server, const wire::link::Membership& membership) {
   const Address group{membership.ip(), static_cast<std::uint16_t>(membership.port())};
   std::map<Address, int>& joins = servers_.at(server).joins;
@@ -189,9 +204,9 @@ void Upstream::regroup(Time now, PeerId server, const wire::link::Membership& me
     listen(now, server, servers_.at(server), true);
   } else if (membership.member()) {
     if (joins[group]++ == 0) network_.join(group, links_.address_of(server));
-  } else if (joins.contains(group) && --joins[group] == 0) {
-    joins.erase(group);
-    network_.leave(group);
+  } else {
+    servers_.at(server).leaves.emplace_back(now, group);
+    leave_groups(now, servers_.at(server));
   }
   wire::link::Message seen;
   seen.set_membership_seen(membership.version());

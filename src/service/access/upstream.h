@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <map>
 
 #include "base/core/trouble.h"
@@ -57,6 +58,7 @@ class Upstream final : public transport::Links::Listener {
     std::map<std::pair<TitleId, StreamId>, wire::link::Message> news;
     std::map<std::pair<TitleId, ViewerId>, sharing::Position> positions;
     std::map<Address, int> joins;
+    std::deque<std::pair<Time, Address>> leaves;  // that it has ordered, and when
     Time reviewed_at = Time::min();
     std::optional<Address> beacon;
     bool listening = false;
@@ -68,6 +70,7 @@ class Upstream final : public transport::Links::Listener {
   static void note(Server& server, const sharing::Position& position);
   bool is_excused(Time now, PeerId id) const;
   void listen(Time now, PeerId id, Server& server, bool listening);
+  void leave_groups(Time now, Server& server);
   void regroup(Time now, PeerId server, const wire::link::Membership& membership);
 
   transport::Links& links_;

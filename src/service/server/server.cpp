@@ -64,12 +64,14 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   void advance(Time now) {
     links_.check_for_pause(now);
     if (now >= beat_at_) beat(now);
+    if (links_.awaits_verdict()) return links_.advance(now);
     if (now >= policy_.deadline()) policy_.advance(now);
     links_.advance(now);
     sender_.advance(now);
   }
 
   Time deadline() const {
+    if (links_.awaits_verdict()) return std::min(beat_at_, links_.deadline());
     return std::min({beat_at_, policy_.deadline(), links_.deadline(), sender_.deadline()});
   }
 

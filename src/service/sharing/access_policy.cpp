@@ -50,6 +50,9 @@ void AccessPolicy::expect_back(Time now, ViewerId id) {
   }
 }
 
+void AccessPolicy::stood_still(Time now, Duration pause) {
+  apply(now, [&](State& state) { state.stood_still(pause); });
+}
 void AccessPolicy::set_limits(Time now, const AccessLimits& limits) {
   apply(now, [&](State& state) { state.set_limits(now, limits); });
 }

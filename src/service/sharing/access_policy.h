@@ -142,6 +142,8 @@ class AccessPolicy {
   void expect_back(Time now, ViewerId viewer);
 
   // If fewer streams are left than are leased, viewers are crowded out until the rest fit.
+  // The node has stood still for longer than a box's lead, and has kept its viewers.
+  void stood_still(Time now, Duration pause);
   void set_limits(Time now, const AccessLimits& limits);
   // Whether the servers' multicast reaches the node.
   void set_hears_groups(Time now, bool hears);

@@ -13,9 +13,10 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestSleep = Link::kHeartbeat + 10ms;
 // By now every punctual peer has timed out. After a shorter pause, each link goes its own way.
 constexpr Duration kLongPause = 2 * Link::kTimeout;
-constexpr Duration kInDoubtFor = 1s;  // a peer that has given up says so at every heartbeat
-// A box's lead. By now every picture has stopped, so no stream is at a phase that anybody needs.
-constexpr Duration kHopelessPause = 2s;
+constexpr Duration kInDoubtFor = 1s;         // a peer that has given up says so at every heartbeat
+constexpr Duration kPicturesStopAfter = 2s;  // a box's lead
+// To send all the film that fell due in a longer pause would cost more than to start afresh.
+constexpr Duration kHopelessPause = 10s;
 constexpr Duration kForgetAfter = 60s;
 
 // Up to this many peers cost little, and no link rests. Beyond, a link rests this long for each.
@@ -68,7 +69,7 @@ bool Links::most_peers_are_late() const {
 void Links::review(Time now, const Directory& directory) {
   const Duration overdue = now - std::min(now, std::exchange(review_due_, now + Link::kHeartbeat));
   note_lag(now, std::max(overdue, std::exchange(longest_unread_, {})));
-  if (standing_ == Standing::kInDoubt && now >= woke_at_ + kInDoubtFor) {
+  if (is_in_doubt() && now >= woke_at_ + kInDoubtFor) {
     standing_ = Standing::kSound;
   }
   const std::size_t most = std::max(directory.servers.size(), directory.access_nodes.size());
@@ -94,13 +95,35 @@ bool Links::check_for_pause(Time now) {
     if (pause >= kHopelessPause) {
       start_afresh(now);
     } else if (pause >= kLongPause && standing_ != Standing::kGivenUp) {
-      standing_ = Standing::kInDoubt;
+      standing_ = pause < kPicturesStopAfter ? Standing::kInDoubt : Standing::kAwaitsVerdict;
       woke_at_ = now;
+      for (auto& [id, peer] : peers_) peer.word = peer.link.up() ? Word::kAwaited : Word::kNotAsked;
+      if (count_up_ == 0 && awaits_verdict()) start_afresh(now);
     }
   }
   if (standing_ != Standing::kGivenUp) return false;
   standing_ = Standing::kSound;
   return true;
+}
+
+// A frame that has waited out the pause proves nothing for the node, since its sender may have
+// given up since. One that echoes a frame from after the pause does.
+void Links::take_word(Time now, Peer& peer, const wire::link::Frame& frame) {
+  if (peer.word != Word::kAwaited) return;
+  if (!peer.link.carries(frame)) {
+    peer.word = Word::kGaveUp;
+  } else if (Time(Duration(frame.echo_ns())) >= woke_at_) {
+    peer.word = Word::kKept;
+  }
+  const auto count = [this](Word word) {
+    return std::ranges::count(std::views::values(peers_), word, &Peer::word);
+  };
+  const std::ptrdiff_t asked = std::ssize(peers_) - count(Word::kNotAsked);
+  if (2 * count(Word::kGaveUp) >= asked) {
+    start_afresh(now);
+  } else if (2 * count(Word::kKept) > asked) {
+    standing_ = Standing::kSound;
+  }
 }
 
 void Links::start_afresh(Time now) {
@@ -125,8 +148,11 @@ void Links::receive(Time now, Address from, ByteView datagram) {
   // A node may keep its timers and still be slow to read what its peers send.
   longest_unread_ = std::max(longest_unread_, now - network_.arrival(now));
   Peer& peer = meet(now, frame.sender(), from);
-  if (standing_ == Standing::kInDoubt && peer.link.up() && !peer.link.carries(frame)) {
-    start_afresh(now);
+  if (is_in_doubt()) take_word(now, peer, frame);
+  // What it says may be out of date. If the link stands, the peer sends it again.
+  if (awaits_verdict() && peer.word == Word::kAwaited) {
+    frame.clear_segment();
+    frame.clear_asks();
   }
   if (!frame.asks().empty() && peer.link.carries(frame)) listener_.asks(now, peer.id, frame.asks());
   carry_out(now, peer, peer.link.receive(now, network_.arrival(now), std::move(frame)));

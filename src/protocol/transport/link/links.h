@@ -51,6 +51,9 @@ class Links {
   // Comes first whenever the node is given the time. True, once, if the process has woken from a
   // pause for which its peers have given it up; then every link has gone down.
   bool check_for_pause(Time now);
+  // After a pause that has stopped every picture, until the peers have said whether they have given
+  // the node up. It is to send no film and take no request meanwhile, as all may be out of date.
+  bool awaits_verdict() const { return standing_ == Standing::kAwaitsVerdict; }
 
   void receive(Time now, Address from, ByteView datagram);
   void advance(Time now);
@@ -71,8 +74,10 @@ class Links {
 
  private:
   // After a pause that outlasts a link's timeout. The peers may have stood still too, as when a
-  // whole machine does, and then nothing is lost. Their first frames say.
-  enum class Standing : std::uint8_t { kSound, kInDoubt, kGivenUp };
+  // whole machine does, and then nothing is lost. Their first frames say. One link may have fallen
+  // for a cause of its own, so it takes half of them.
+  enum class Standing : std::uint8_t { kSound, kInDoubt, kAwaitsVerdict, kGivenUp };
+  enum class Word : std::uint8_t { kNotAsked, kAwaited, kKept, kGaveUp };
 
   struct Peer : Appointment {
     PeerId id;
@@ -80,10 +85,13 @@ class Links {
     Link link;
     Time heard;
     bool doubted = false;  // and has not answered since
+    Word word = Word::kNotAsked;
   };
 
   Peer& meet(Time now, PeerId id, Address address);
   void note_lag(Time now, Duration lag);
+  bool is_in_doubt() const { return standing_ == Standing::kInDoubt || awaits_verdict(); }
+  void take_word(Time now, Peer& peer, const wire::link::Frame& frame);
   void start_afresh(Time now);
   void carry_out(Time now, Peer& peer, Link::Outcome outcome);
   void deliver(Time now, PeerId peer, const wire::link::Message& message);

@@ -113,9 +113,10 @@ struct Viewer {
   std::optional<Time> split_at;      // when it last resumed, until it has merged or failed to
   std::optional<Time> orphaned_at;   // when the stream that it follows lost its leader
   std::optional<Position> reported;
-  bool has_pressed = false;  // at this node
-  bool shows = false;        // its box has said that the picture plays under that command
-  Seconds may_gain = 0;      // how far its box may yet claim to be ahead
+  bool has_pressed = false;    // at this node
+  bool shows = false;          // its box has said that the picture plays under that command
+  Seconds may_gain = 0;        // how far its box may yet claim to be ahead
+  Seconds may_have_stood = 0;  // with its node, since its box last said where its picture is
 
   bool plays() const { return mode == Mode::kPlay; }
   Seconds position(Time now) const { return picture.position_at(plays() ? now : since); }

@@ -354,6 +354,7 @@ void Starter::conclude(Viewer& viewer, Mode mode, Phase picture, Time now) {
   constexpr Seconds kMayGain = 1;
   viewer.command = viewer.request->command.number;
   viewer.may_gain = kMayGain;
+  viewer.may_have_stood = 0;
   viewer.shows = false;
   viewer.leads.reset();
   if (mode != Mode::kPause) viewer.standby = {};

@@ -100,6 +100,7 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
 
 void AccessPolicy::State::control(Time now, Viewer& viewer, const Command& command) {
   work_.count_request(now);
+  if (rides_on(now, viewer, command)) return;
   // What it was being sent is of no more use, and it asks again as if its node had failed.
   if (command.ends_outage && viewer.admitted) {
     displace(viewer, now);
@@ -119,11 +120,43 @@ void AccessPolicy::State::control(Time now, Viewer& viewer, const Command& comma
                 now);
 }
 
+// A box whose picture has stopped asks for a new start. If the cause is that this node is late, its
+// film is in the queue already, and a start would only throw that away and make the node later.
+bool AccessPolicy::State::rides_on(Time now, Viewer& viewer, const Command& command) {
+  if (!limits_.short_of_time || !viewer.plays() || viewer.request) return false;
+  const Seconds behind = viewer.position(now) - viewer.film->timeline.time_of(command.frame);
+  const bool stopped_with_node = command.ends_outage && viewer.may_have_stood > 0;
+  // It may have stood for as long again, while it waited to be heard.
+  const Seconds most_behind = 2 * (viewer.may_have_stood + kLead);
+  if (command.mode != Mode::kPlay || !(command.renews || stopped_with_node) ||
+      behind < -kWorthCorrecting || behind > most_behind) {
+    return false;
+  }
+  correct(now, viewer, command.frame);
+  viewer.command = command.number;
+  effects_.granted(now, viewer.id, viewer.command);
+  return true;
+}
+
+// Until each box has said where its picture is, no film counts as too late for it.
+void AccessPolicy::State::stood_still(Duration pause) {
+  for (Film* film : films()) {
+    for (Viewer* viewer : film->viewers) {
+      if (!viewer->plays()) continue;
+      viewer->may_have_stood += to_seconds(pause);
+      plant_.transport().show(rider_of(viewer->id), viewer->picture - viewer->may_have_stood);
+    }
+  }
+}
+
 // A picture can fall behind by stalling, but can gain only as clocks drift. A box that says
 // otherwise would cost others their streams, and is believed no further.
 void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
   if (!viewer.plays()) return;
   viewer.shows = true;
+  if (std::exchange(viewer.may_have_stood, 0) > 0) {
+    plant_.transport().show(rider_of(viewer.id), viewer.picture);
+  }
   const Seconds elapsed = to_seconds(now - viewer.since);
   const Seconds may_gain = viewer.may_gain + kMostDrift * elapsed;
   const Seconds gain = std::clamp(viewer.film->timeline.time_of(frame) - viewer.position(now),
@@ -132,7 +165,14 @@ void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
   viewer.may_gain = may_gain - std::max(0.0, gain);
   starter_.set_course(viewer, Mode::kPlay, viewer.picture + gain, now);
   plant_.transport().show(rider_of(viewer.id), viewer.picture);
-  changed(*viewer.film, now);  // a box that has fallen behind cannot hold its stream's film
+  // All the boxes of a late node stall, so only one that cannot hold its streams' film is urgent.
+  const bool has_room = std::ranges::all_of(
+      viewer.route, [&](const Ride& ride) { return ride.phase <= viewer.picture + viewer.room(); });
+  if (limits_.short_of_time && gain < 0 && has_room) {
+    may_share_better(*viewer.film, now, regroup_after(*viewer.film));
+  } else {
+    changed(*viewer.film, now);
+  }
 }
 
 void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {

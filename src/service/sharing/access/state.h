@@ -20,6 +20,7 @@ class AccessPolicy::State {
   void describe(Time now, Viewer& viewer, const Box& box);
   void close(Time now, Viewer& viewer);
 
+  void stood_still(Duration pause);
   void set_limits(Time now, const AccessLimits& limits);
   void set_hears_groups(Time now, bool hears);
   void set_resident(Time now, TitleId title, Track track, bool resident);
@@ -52,6 +53,7 @@ class AccessPolicy::State {
   bool puts_off_regrouping(Time now) const;
   void regroup(Film& film, Time now);
   void lose(Film& film, const Feed& feed, Time now);
+  bool rides_on(Time now, Viewer& viewer, const Command& command);
   void displace(Viewer& viewer, Time now, BlockIndex unsent_from = kLastBlock);
   void restart_the_stalled(Film& film, Time now);
   void shed(Time now);
