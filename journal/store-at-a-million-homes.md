@@ -31,7 +31,7 @@ At 7,000 saves a second from 16 nodes, in the members' cores.
 | `GOGC=400` | 1.69 | 1.66 | No: within the noise, for much more memory |
 | `GOMAXPROCS=2` | 1.69 | 1.63 | No: it caps catching up |
 | A timer slack of 1 ms, since Go's monitor thread took 11% | 1.69 | 1.87 | No |
-| Saves are written straight into gRPC's messages, and `Claims` reads those | | | Yes. It is for the nodes' cores: see below |
+| Saves are written straight into gRPC's messages, and `Claims` reads those | | | Yes. It spares the nodes, and was not measured apart |
 
 At 25,000, once a ramp of 7,000 openings a second has overloaded the store:
 
@@ -45,11 +45,22 @@ At 25,000, once a ramp of 7,000 openings a second has overloaded the store:
 
 The second row showed the limit of 128 keys. A node has one batch out at a time, so when an answer takes over 285 ms it falls behind for good, though the store has room.
 
+**The aim of 25,000 with p99 under 250 ms is missed.** With a ramp of 90 s the store was overloaded too, at 23,200 a second, and it did not recover from a leader's death within 30 s. Nothing acknowledged was lost.
+The applying thread is the bottleneck. In overload a member made 4.8 reads for each put, where 2.3 are needed, so about half of its lookups served repeats.
+
+What to try next, on a quiet machine:
+
+- Give relayed saves a lane of their own, which gets only the room that a batch has left. Each makes two nodes' guesses stale. It was built, and reads fell to 3.1 for each put.
+  But both of its runs made only 16,000 saves a second, at a load of over 100, and the old code was not run beside it. So it was left out. `bench/store/relayed-lane.patch` has it.
+- Answer a repeat that arrives while its save is in flight from that save's own answer.
+- Test the marks of forgetting once for each batch, and not for each key. That and a shorter failure branch are about an eighth of applying, by the profile.
+- Those may give a third more. Draining the backlog of a leader's death needs about twice the rate, so a million homes probably need [two stores](store-sharding.md).
+
 ## The save of 3.1 s
 
 We took it for the cut of the leader, and planned to tell a dead member from a slow one by HTTP/2's ping. The history says otherwise: the cut held saves for 1.7 s at most.
 The slowest two came at 615 s, with no fault in the store, in the worst of three slow spells that lay 125 s apart, as compactions do. For 3 s the median save took 0.5 s.
-A box loses 1% of its messages, and its fifth repeat comes at 3 s. Its third and fourth go to peers, which drop them when they are behind. So the cure is a store that does not fall behind.
+A box loses 1% of its messages, and its fifth repeat comes at 3 s. Its third and fourth go to peers, which drop them when they are behind. So the cure is a store that does not fall behind. friday-thin has not been run with these changes.
 
 Smaller steps of compaction were tried at 11,000 saves a second, with 360,000 old values. The longest save took 241 ms with steps of 20,000, as before, 269 ms with 4,000 and 342 ms with 1,500. So those are unchanged.
 
@@ -62,3 +73,7 @@ This is from reading the code.
 ## At rest
 
 Each watch read the store's revision every second, which was 72 rounds of Raft a second for 59 nodes. A watch now takes the revision from whatever its process last read.
+And a guard no longer makes TLS session tickets, which no client used.
+
+With friday-thin's 59 nodes and 16 viewers, the store took 0.77 and 0.80 cores before, 0.67 and 0.80 with the first change, and 0.59 with both. In two runs back to back, the whole cluster went from 1.94 to 1.66.
+Of the rest, 0.94 is the logic threads of servers and access nodes, whose 640 links each beat 20 times a second. That is where the aim of 1.5 must be found.

@@ -5,6 +5,7 @@
 
 #include "service/store/etcd/claims.h"
 #include "service/store/etcd/kv_codec.h"
+#include "service/store/format/keys.h"
 
 namespace kvod::store {
 namespace {
@@ -41,6 +42,22 @@ std::size_t size_of_next_page(const std::vector<Entry>& page) {
   std::size_t bytes = 1;
   for (const Entry& entry : page) bytes += entry.value.size();
   return std::clamp(page.size() * kPageBytes / bytes, kFewestInAPage, kMostInAPage);
+}
+
+// For each page etcd walks its index to the end of the range, whatever the limit. So a large
+// catalog is read in parts of about a page, cut by the first two digits of the films' keys. Returns
+// where the parts of this range end, the last first.
+std::vector<std::string> ends_of_parts(const std::string& from, const std::string& until,
+                                       std::size_t keys_left) {
+  constexpr std::size_t kPrefixes = 256;
+  std::vector ends{until};
+  const std::size_t step = 1 + kPrefixes * kMostInAPage / (keys_left + 1);
+  for (std::size_t prefix = step; prefix < kPrefixes; prefix += step) {
+    std::string end = fmt::format("{}{:02x}", keys::kFilms, prefix);
+    if (from < end && end < until) ends.push_back(std::move(end));
+  }
+  std::ranges::reverse(ends.begin() + 1, ends.end());
+  return ends;
 }
 
 // A member's notices of progress come from a timer, whatever it has applied. So a watch is fresh
@@ -262,6 +279,7 @@ std::optional<Entry> Client::read(std::string_view key) {
 std::int64_t Client::scan_range(Json request, std::int64_t revision,
                                 const std::function<void(Entry)>& visit) {
   request["limit"] = kInTheFirstPage;
+  std::vector<std::string> ends;
   while (true) {
     request["revision"] = std::to_string(revision);
     Json page;
@@ -273,10 +291,18 @@ std::int64_t Client::scan_range(Json request, std::int64_t revision,
       page = std::move(look_up({get(request)}).at(0).at("response_range"));
     }
     std::vector<Entry> entries = entries_in(page);
-    if (!entries.empty()) request.update(one_key(entries.back().key + '\0'));
-    request["limit"] = size_of_next_page(entries);
+    std::string from = entries.empty() ? bytes_in(request, "key") : entries.back().key + '\0';
+    if (ends.empty()) {
+      ends = ends_of_parts(from, bytes_in(request, "range_end"), number_in(page, "count"));
+    }
+    if (!entries.empty()) request["limit"] = size_of_next_page(entries);
     for (Entry& entry : entries) visit(std::move(entry));
-    if (!page.value("more", false)) return revision;
+    if (!page.value("more", false)) {
+      if (bytes_in(request, "range_end") == ends.front()) return revision;
+      from = std::move(ends.back());
+      ends.pop_back();
+    }
+    request.update(keys_between(from, ends.back()));
   }
 }
 

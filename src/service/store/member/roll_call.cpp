@@ -55,6 +55,8 @@ RollCall::RollCall(const StoreConfig& config, std::size_t self, const MemberFold
 
   server_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
   server_->set_tcp_nodelay(true).set_keep_alive_max_count(10'000).set_keep_alive_timeout(1);
+  // No client resumes a session, and making its tickets is much of a handshake's cost.
+  SSL_CTX_set_num_tickets(server_->ssl_context(), 0);
   server_->set_read_timeout(1s).set_payload_max_length(kLongestRequest);
   // Not the library's SO_REUSEPORT, which would let two guards stand for one member.
   server_->set_socket_options([](socket_t socket) {
