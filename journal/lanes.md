@@ -69,3 +69,21 @@ The pinned seeds that now fail stay as expected failures, and the next seeds tha
 
 We traced `lone-node-heals-late`. A node that has cut itself to a dozen streams sends slowly, and is asked for 10 to 30% of its packets, which fails trials that added next to no padding.
 Excusing a trial that added less than was lost gave 7 of 64, which is no cure, so it was left out.
+
+## A run that told us little
+
+One run of `hub-of-two` on 24 cores admitted about 3,000 of 8,750. Jobs of idle priority shared those cores, and every thread waited for about a fifth of the time, whatever its load: the head ran for 0.37 and waited for 0.19.
+Strain counts waiting, so the door shut. On cores of its own the head had waited for 0.01. The 1,570 guests moved within 0.67 s with no stall, and one scan waited for 5.7 s, which broke `refusal`.
+
+## What is left
+
+Of the head's 100 µs for each viewer-second:
+
+| Cause | µs | Next step |
+|---|---|---|
+| The kernel: small datagrams, and sleeping | 24 | Have lanes read, open and seal boxes' messages, by subscriber. Echoes must still be timed where they leave |
+| Asks, from the envelope to the lane | about 15 | With that, an ask for a block that is under way need never reach the head |
+| Blocks coming in | about 13 | Mend them on the thread that reads them |
+| Walking each title's pins, to free spare blocks | about 9 | Keep the pins from one regrouping to the next |
+
+The node's 577 µs are 101 on the head, 294 on lanes and 178 for reading, against a goal of about 340. Moving work between threads will not close that: it takes fewer trains, or cheaper ones.
