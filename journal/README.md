@@ -39,6 +39,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Recovery that fed on itself](recovery-that-fed-on-itself.md)
 - [Who else knows that a viewer was admitted](witnessing-an-admission.md)
 - [One account of capacity for a hub](one-account-for-a-hub.md)
+- [One reservation for each session](one-reservation-for-each-session.md)
 
 ## Overload and grey failures
 

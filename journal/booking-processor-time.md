@@ -46,3 +46,20 @@ On twelve seeds the last passes 11 and 8. In the four that fail, up to a handful
 
 We had guessed that a measured slope would follow shared cores too. It cannot, since their strain bends upwards only when it is too late.
 The idle share of the cores would say so directly, but it cannot tell a compiler at idle priority from a rival.
+
+## Run
+
+Once each, beside other work on the machine's other cores.
+
+| | Viewers | Frames in gaps |
+|---|---|---|
+| tests/short_of_time.py, before | 678 | 0 |
+| The same, on two seeds | 763 and 703 | 0 |
+| `bench/friday rush --viewers 50000 --over 110` on 12 cores, of which it used 11.3 | 21,097 | 5 |
+| `rush --viewers 40000 --over 100` on 8 cores, of which it used 7.5 | 12,983 | 1.2 million, in one overload that healed. It was not traced |
+
+## Still open
+
+- **Servers book no processor time.** The old door kept them safe by accident. With it open, seed 26 of the overload swarm left three servers saturated for good, until a late node stopped restarting film that it had queued. Seed 28 of that scenario still did so.
+- **The few guests who resume late** had moved with a waiting control, and their pictures then starved. By our reading, a starved box's renewal queues as a control, behind all that wait for time. It should go ahead, as a still picture does, but a box that lies could then use the room for a failure.
+- **A lull still lets a crowd in.** On one shared core, 593 viewers became 756 within five seconds.

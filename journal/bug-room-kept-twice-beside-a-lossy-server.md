@@ -1,6 +1,6 @@
 # Controls waited beside a lossy server, though the other had room
 
-**Found by:** A model, in simulated evenings 870053 and 870144. It is open.
+**Found by:** A model, in simulated evenings 870053 and 870144. [One reservation for each session](one-reservation-for-each-session.md) has its cure.
 
 **How it showed.** One of two servers of 750 streams lost 30%. The other took over, sent 415, and granted no more controls. They waited for up to 9.5 s, until the fault ended.
 

@@ -90,7 +90,6 @@ def test_boxes_that_reboot_just_after_a_server_fails_resume_in_time(tmp_path, se
     evening(tmp_path, seed, {"resume"})
 
 
-@open_bug("a node counts its feeds, and not its streams")
 def test_a_small_synch_buffer_refuses_nobody_while_it_has_a_second_for_each_stream(tmp_path):
     scenario(tmp_path, "small-buffers-refuse-early", range(1, 7), {"refusal"})
 
@@ -102,7 +101,6 @@ def test_servers_that_can_send_a_night_of_small_boxes_refuse_nobody(tmp_path):
     assert report(tmp_path)["sessions_refused"] == 0
 
 
-@open_bug("the other keeps its room for a failure")
 def test_controls_do_not_wait_beside_a_lossy_server_while_another_has_room(tmp_path):
     scenario(tmp_path, "room-kept-twice-beside-a-lossy-server", [870053], {"refusal"})
 
@@ -124,8 +122,7 @@ def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
 
 
 @pytest.mark.parametrize(("seed", "promises"), [
-    (870082, {"isolation", "resume"}), (880009, {"refusal"}),
-    pytest.param(880077, {"refusal"}, marks=open_bug("small servers are full, or nearly"))])
+    (870082, {"isolation", "resume"}), (880009, {"refusal"}), (880077, {"refusal"})])
 def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, seed, promises):
     evening(tmp_path, seed, promises)
 

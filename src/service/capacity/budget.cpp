@@ -22,7 +22,6 @@ Rate deviation_of(Rate demand) { return from_streams(std::sqrt(to_streams(demand
 void Budget::advance(Time now) {
   lasting_.advance(now);
   starts_.advance(now);
-  standby_.advance(now);
 }
 
 bool Budget::admits(Priority priority, Rate before) const {
@@ -80,12 +79,11 @@ Rate Budget::ceiling(Priority priority) const {
   const Rate usable = streams_ - headroom();
   if (priority == Priority::kFailover) return usable;
   const Rate unharmed = usable - for_failure_;
-  // With no room for a failure to fall back on, those who have paused need their standby.
-  const Rate standby = std::max(standby_.peak(), for_paused_);
+  // With no room for a failure to fall back on, those who have paused need their own.
   if (priority == Priority::kControl) {
-    return std::min(unharmed + yielding_, usable - std::min(standby, most_kept()));
+    return std::min(unharmed + yielding_, usable - std::min(for_paused_, most_kept()));
   }
-  return unharmed - pool() - standby;
+  return unharmed - pool() - for_paused_;
 }
 
 }  // namespace kvod::capacity

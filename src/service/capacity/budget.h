@@ -29,14 +29,12 @@ struct Margins {
 //   headroom    only for starts and catching up, so that a full node can still build a lead
 //   a failure   for the viewers of a peer that dies, and for pictures that stand still
 //   the pool    for controls
-//   standby     for viewers who have paused
+//   paused      what viewers who have paused will want back
 //   the rest    for newcomers
 //
 // Starts are brief, so they may use whatever is free in any layer.
 class Budget {
  public:
-  static constexpr Duration kStandby = std::chrono::seconds(40);
-
   Budget(Rate streams, Margins margins) : streams_(streams), margins_(margins) {}
 
   void advance(Time now);
@@ -62,11 +60,7 @@ class Budget {
   bool can_start(StartRate rate) const;
   // Keeps what a start would take, for one that is about to be made.
   [[nodiscard]] Lease hold_start(StartRate rate);
-  // Takes effect in the instant of a pause, and lapses.
-  [[nodiscard]] Lease stand_by(Time now, Rate streams) {
-    return standby_.book({streams, now, now + kStandby});
-  }
-  // What all who are paused will want back, whether or not their standby has lapsed.
+  // What those who are paused will want back.
   void keep_for_paused(Rate streams) { for_paused_ = streams; }
 
   Rate streams() const { return streams_; }
@@ -94,7 +88,6 @@ class Budget {
   Rate for_paused_;
   Ledger lasting_{std::chrono::milliseconds(250)};
   Ledger starts_{std::chrono::milliseconds(20)};
-  Ledger standby_{std::chrono::seconds(1)};
 };
 
 }  // namespace kvod::capacity

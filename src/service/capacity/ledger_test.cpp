@@ -72,10 +72,10 @@ TEST(Budget, EachPriorityLeavesTheRoomOfThoseAboveIt) {
   EXPECT_EQ(to_streams(budget.ceiling(Priority::kControl)), 890);
   EXPECT_EQ(to_streams(budget.ceiling(Priority::kNewcomer)), 863);
 
-  const Lease paused = budget.stand_by(kStart, kOneStream);
+  budget.keep_for_paused(kOneStream);
   EXPECT_EQ(to_streams(budget.ceiling(Priority::kNewcomer)), 862);
   EXPECT_EQ(to_streams(budget.ceiling(Priority::kControl)), 890);
-  budget.advance(kStart + Budget::kStandby);
+  budget.keep_for_paused({});
   EXPECT_EQ(to_streams(budget.ceiling(Priority::kNewcomer)), 863);
 }
 

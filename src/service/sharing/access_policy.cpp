@@ -46,7 +46,7 @@ void AccessPolicy::close(Time now, ViewerId id) {
 
 void AccessPolicy::expect_back(Time now, ViewerId id) {
   if (const Viewer* viewer = state_->find(id)) {
-    state_->plant_.exposure().expect_back(*viewer, now);
+    state_->plant_.reservations().expect_back(*viewer, now);
   }
 }
 
@@ -198,7 +198,7 @@ bool AccessPolicy::peers_have_time(Time now) const {
 
 bool AccessPolicy::has_time_for_newcomers() const {
   const Plant& plant = state_->plant_;
-  return plant.hub().has_time_for_newcomers(plant.occupancy());
+  return plant.hub().slack(plant.occupancy(), Priority::kNewcomer).time.least() > Rate{};
 }
 
 bool AccessPolicy::crowded_out(ViewerId id) const {

@@ -17,11 +17,10 @@ using capacity::Priority;
 
 // Why a node wants a feed.
 enum class Use : std::uint8_t {
-  kLead,     // a viewer has no other source in reach. Only such blocks are announced to others
-  kFollow,   // the stream runs anyway, for somebody else
-  kFill,     // the node keeps the blocks, whenever they come. The server chooses the phase
-  kScan,     // only a lease, for pictures that are asked for by name
-  kStandby,  // only room, which newcomers must leave for a viewer who has just paused
+  kLead,    // a viewer has no other source in reach. Only such blocks are announced to others
+  kFollow,  // the stream runs anyway, for somebody else
+  kFill,    // the node keeps the blocks, whenever they come. The server chooses the phase
+  kScan,    // only a lease, for pictures that are asked for by name
 };
 
 // Answered by Granted or Denied.
@@ -66,7 +65,7 @@ struct Position {
 struct Outlook {
   Rate exposure;             // the streams that its viewers would take of this server if it failed
   Seconds stream_worth = 0;  // the seconds of buffer that it would spend to save one
-  bool lacks_a_server = false;  // it has lost one, whose streams the others have had to take
+  bool lacks_a_server = false;  // it has lost or left one, whose streams the others have taken
   Rate paused;                  // the streams that its paused viewers will want of this server
 };
 

@@ -47,10 +47,9 @@ class ServerPolicy::State {
     if (feeds_.contains(rider_of(node, ask.feed))) return;
     admission_.owe_load(node);
     const Title* title = effects_.held(ask.title);
-    const auto denial = title == nullptr ? Denied::Reason::kNoCopy
-                        : ask.use == Use::kScan || ask.use == Use::kStandby
-                            ? reserve(now, node, ask, title->rate)
-                            : seat(now, node, ask, *title);
+    const auto denial = title == nullptr        ? Denied::Reason::kNoCopy
+                        : ask.use == Use::kScan ? reserve(now, node, ask, title->rate)
+                                                : seat(now, node, ask, *title);
     if (denial) effects_.send(node, Denied{ask.feed, *denial});
   }
 
@@ -149,14 +148,11 @@ class ServerPolicy::State {
   }
 
   std::optional<Denied::Reason> reserve(Time now, AccessId node, const Subscribe& ask, Rate rate) {
-    const bool scan = ask.use == Use::kScan;
     const Rate before = allowance_for(node, ask);
-    capacity::Lease lease = scan ? budget().book({rate}) : budget().stand_by(now, rate);
-    if (scan) {
-      if (auto denial = admission_.objection(now, ask.priority, before, {})) return denial;
-      admission_.count_scan(now, node, lease.rate());
-    }
-    feeds_[rider_of(node, ask.feed)] = {{}, scan, std::move(lease)};
+    capacity::Lease lease = budget().book({rate});
+    if (auto denial = admission_.objection(now, ask.priority, before, {})) return denial;
+    admission_.count_scan(now, node, lease.rate());
+    feeds_[rider_of(node, ask.feed)] = {.scan = true, .lease = std::move(lease)};
     effects_.send(node, Granted{ask.feed});
     return std::nullopt;
   }

@@ -36,7 +36,7 @@ bool is_phase(Seconds offset) { return std::abs(offset) < 1e9 || Phase(offset) =
 float on_wire(Rate rate) { return static_cast<float>(to_streams(rate)); }
 
 bool is_amount(double amount) { return amount >= 0 && amount < 1e9; }
-bool is_use(std::uint32_t use) { return use <= raw(sharing::Use::kStandby); }
+bool is_use(std::uint32_t use) { return use <= raw(sharing::Use::kScan); }
 
 void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
   constexpr int kMostHomes = 64;  // so that it fits a datagram

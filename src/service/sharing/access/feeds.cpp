@@ -20,7 +20,7 @@ void note_break(Film& film, Feed& feed, Time now) {
 }  // namespace
 
 bool Feeds::order(Film& film, Feed feed, Time now) {
-  if (feed.use == Use::kFollow || feed.use == Use::kStandby) {
+  if (feed.use == Use::kFollow) {
     if (!servers_.is_up(feed.server)) return false;
     ask(film, feed);
   } else {
@@ -84,10 +84,11 @@ bool Feeds::ask_next(Film& film, Feed& feed, Time now) {
 
 // Each ask has a new id, so that a late answer to an earlier one finds nothing.
 void Feeds::ask(Film& film, Feed& feed) {
-  films_.erase(feed.id);
+  unlist(feed.id);
   do {
     last_id_ = FeedId{raw(last_id_) + 1};
   } while (last_id_ == FeedId{} || !films_.emplace(last_id_, &film).second);
+  intake_.count(film.rate, 1);
   feed.id = last_id_;
   feed.in_flight = true;
   const bool moving = feed.state == Feed::State::kMoving;
@@ -127,7 +128,7 @@ void Feeds::sync(Feed& feed) {
 }
 
 void Feeds::release(const Film& film, Feed& feed) {
-  films_.erase(feed.id);
+  unlist(feed.id);
   if (feed.state == Feed::State::kGranted || feed.in_flight) {
     unsubscribe(feed.server, {feed.id, feed.use != Use::kFill && film.viewers.empty()});
   }
@@ -139,9 +140,8 @@ void Feeds::unsubscribe(ServerId server, Unsubscribe message) {
 }
 
 // Even a stream that is held for nobody needs some buffer for the blocks that pass through.
-Rate Feeds::room_in(ByteCount buffer) const {
-  constexpr Seconds kWorkingRoomPerFeed = 0.9;
-  return rate_of(buffer, kWorkingRoomPerFeed) - static_cast<double>(count()) * kOneStream;
+void Feeds::unlist(FeedId feed) {
+  if (const auto listed = films_.extract(feed)) intake_.count(listed.mapped()->rate, -1);
 }
 
 Film* Feeds::film_of(FeedId feed) const {
@@ -175,7 +175,7 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
     Servers::shun(film, feed.server, now + kShunFor);
   }
   feed.met_full_server = feed.met_full_server || denied.reason == Reason::kFull;
-  if (feed.state == Feed::State::kGranted && feed.use != Use::kFill && feed.use != Use::kStandby) {
+  if (feed.state == Feed::State::kGranted && feed.use != Use::kFill) {
     move(film, feed, now);
     return std::nullopt;
   }
@@ -189,7 +189,7 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
   }
   feed.in_flight = false;
   if (ask_next(film, feed, now) || feed.state == Feed::State::kMoving) return std::nullopt;
-  films_.erase(feed.id);
+  unlist(feed.id);
   const auto place = film.feeds.begin() + (&feed - film.feeds.data());
   Feed lost = std::move(*place);
   film.feeds.erase(place);
@@ -236,7 +236,7 @@ std::vector<Feed> Feeds::leave(Film& film, ServerId server, Time now) {
     Feed& feed = find(film, id);
     if (servers_.is_up(server)) {
       feed.leaving = {server, id};
-      if (feed.use == Use::kFill || feed.use == Use::kStandby) continue;
+      if (feed.use == Use::kFill) continue;
     }
     if (auto gone = denied(film, {id, Denied::Reason::kStreamGone}, now)) {
       lost.push_back(std::move(*gone));
@@ -261,7 +261,7 @@ void Feeds::move(Film& film, Feed& feed, Time now) {
   feed.untold = !feed.leading.empty();
   feed.untried = servers_.rank(film, now, feed.stream);
   if (feed.leaving && !unicast_) std::erase(feed.untried, feed.leaving->first);
-  films_.erase(std::exchange(feed.id, {}));
+  unlist(std::exchange(feed.id, {}));
   feed.in_flight = ask_next(film, feed, now);
 }
 

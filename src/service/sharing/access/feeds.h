@@ -1,5 +1,6 @@
 #pragma once
 
+#include "service/capacity/total.h"
 #include "service/sharing/access/servers.h"
 #include "service/sharing/access/sources.h"
 
@@ -52,10 +53,10 @@ class Feeds {
   bool retry_moves(Film& film, Time now);
 
   std::size_t count() const { return films_.size(); }
-  // How much more in feeds a synch buffer of this size has room for.
-  Rate room_in(ByteCount buffer) const;
+  Rate intake() const { return intake_.value(); }  // of them all
 
  private:
+  void unlist(FeedId feed);
   bool ask_next(Film& film, Feed& feed, Time now);
   void ask(Film& film, Feed& feed);
   void release(const Film& film, Feed& feed);
@@ -65,6 +66,7 @@ class Feeds {
   Servers& servers_;
   AccessEffects& effects_;
   absl::flat_hash_map<FeedId, Film*> films_;
+  capacity::Total intake_;
   FeedId last_id_{};
   bool unicast_ = false;
 };

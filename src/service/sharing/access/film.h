@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <vector>
 
+#include "base/core/error.h"
 #include "service/sharing/access/memory.h"
+#include "service/sharing/access/reservation.h"
 #include "service/sharing/access_policy.h"
 #include "service/sharing/stream_lease.h"
 
@@ -38,6 +41,19 @@ struct Band {
   static Band all() { return {Phase::never(), Phase::already()}; }
   bool contains(Phase phase) const { return least <= phase && phase <= most; }
 };
+
+inline std::int64_t second_of(Phase picture) {
+  return static_cast<std::int64_t>(std::floor(picture.offset()));
+}
+
+// Counts a viewer in or out under that key, and returns how many others are there.
+template <typename Counts>
+int count_at(Counts& counts, const typename Counts::key_type& key, int sign) {
+  const int count = counts[key] += sign;
+  ensure(count >= 0, "a viewer is counted out only where it was counted in");
+  if (count == 0) counts.erase(key);
+  return count - std::max(sign, 0);
+}
 
 struct Film;
 
@@ -88,7 +104,6 @@ struct Deferred {
 struct Cost {
   double plant = 1;
   double servers = 1;
-  bool in_crowd = false;
 };
 
 struct Viewer {
@@ -104,9 +119,9 @@ struct Viewer {
 
   BlockSet lacking;  // as of the last time that it was settled
   Route route;
-  capacity::Lease asks;  // for repair, and for a scan's pictures
-  capacity::Lease standby;
-  Cost cost;  // may not change while it is counted as paused
+  capacity::Lease asks;                    // for repair, and for a scan's pictures
+  std::optional<Reservation> reservation;  // while it is admitted
+  Cost cost;
   std::optional<Request> request;
   std::optional<Deferred> deferred;  // only beside a request that restores its picture
   std::optional<bool> leads;         // the planner's advice
@@ -210,7 +225,7 @@ struct Film {
   std::vector<ViewerId> catching_up;
   absl::flat_hash_map<std::int64_t, int> clusters;  // playing viewers, by second of phase
   absl::flat_hash_map<std::int64_t, int> pauses;    // paused viewers, by `place_of` their position
-  absl::flat_hash_map<std::pair<AccessId, std::int64_t>, int> clusters_by_home;
+  absl::btree_map<Reservation::Crowd, int> crowds;
 
   std::vector<VirtualStream> streams;  // foremost first
   std::vector<Feed> feeds;

@@ -1,5 +1,7 @@
 #include "service/sharing/access/hub_account.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace kvod::sharing {
 namespace {
 
@@ -11,32 +13,24 @@ constexpr Duration kTellAgainAfter = 100ms;
 constexpr Duration kSilentAfter = 3s;
 // A node has forgotten by then the boxes that left it without a word.
 constexpr Duration kCountedTwiceFor = 5s;
-// Viewers who shared a stream no longer do once they are spread over many peers, and each starts
-// there with the largest repair lease. A node may take on this much more than it sends.
-constexpr double kLostSharing = 0.3;
-// A guest's start, spread over the seconds in which it must land, as a multiple of its session's
-// work. One of a crowd needs it too.
-constexpr double kLanding = 1.5;
-// Newcomers leave this share of the processors' time to controls.
-constexpr double kTimeForControls = 0.1;
-// Lasting work leaves this share to starts, except while a failure's guests land.
-constexpr double kTimeForStarts = 0.07;
 constexpr Rate kNothing = from_streams(1e-6);
 
 }  // namespace
-
-Rate HubAccount::fair_room(Rate capacity, std::size_t peers) {
-  if (peers == 0) return {};
-  const auto others = static_cast<double>(peers);
-  const double swell = 1 + kLostSharing * (others - 1) / others;
-  return capacity * swell / (others + swell);
-}
 
 void HubAccount::follow_limits() {
   absl::erase_if(peers_, [this](const auto& entry) {
     return std::ranges::count(limits_.peers, entry.first) == 0;
   });
   for (const AccessId id : limits_.peers) peers_.try_emplace(id);
+  count_guests();
+}
+
+void HubAccount::count_guests() {
+  at_peers_.clear();
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.told) continue;
+    for (const auto& [home, streams] : peer.told->guests) at_peers_[home] += streams;
+  }
 }
 
 void HubAccount::hear(const Occupancy& peer, Time now) {
@@ -52,6 +46,7 @@ void HubAccount::hear(const Occupancy& peer, Time now) {
   known.told = peer;
   known.heard_at = now;
   known.on_flash.read(peer.on_flash);
+  count_guests();
 }
 
 bool HubAccount::hears(AccessId peer, Time now) const {
@@ -75,13 +70,11 @@ bool HubAccount::peers_have_time(Time now) const {
 }
 
 Rate HubAccount::away_from(AccessId home, const Occupancy& own) const {
-  const auto guests_at = [home](const Occupancy& node) {
-    const auto found = node.guests.find(home);
-    return found == node.guests.end() ? Rate{} : found->second;
+  const auto among = [home](const std::map<AccessId, Rate>& guests) {
+    const auto found = guests.find(home);
+    return found == guests.end() ? Rate{} : found->second;
   };
-  Rate streams = guests_at(own);
-  for (const auto& [id, peer] : peers_) streams += peer.told ? guests_at(*peer.told) : Rate{};
-  return streams;
+  return among(own.guests) + among(at_peers_);
 }
 
 void HubAccount::follow_overlap(AccessId home, Rate at_home, const Occupancy& own, Time now) {
@@ -97,79 +90,19 @@ void HubAccount::follow_overlap(AccessId home, Rate at_home, const Occupancy& ow
       possible ? std::clamp(overlap.streams + left - found_out, Rate{}, at_home) : Rate{};
 }
 
-HubAccount::Entry HubAccount::entry_of(AccessId id, const Occupancy& node, const Occupancy& own,
-                                       Priority priority) const {
-  const auto time_for = [&node](double share, Rate sessions, Rate streams, Rate exposure) {
-    return Share{share * node.processors, sessions + streams, (1 + kLanding) * sessions + exposure};
-  };
-  if (priority != Priority::kNewcomer) {
-    return {{node.capacity, node.streams, node.exposure},
-            time_for(1, node.sessions, node.streams, node.exposure)};
-  }
-  const Rate away = away_from(id, own);
+NodeReport HubAccount::report_of(AccessId id, const Occupancy& node, const Occupancy& own) const {
   const auto overlap = overlaps_.find(id);
   const Rate twice =
       overlap == overlaps_.end() ? Rate{} : std::min(overlap->second.streams, node.exposure);
-  const Rate to_return = std::max(node.absent, away - twice);
-  const double sharing = own.exposure > own.streams ? own.streams / own.exposure : 1;
-  const Rate exposure = node.exposure + to_return + node.scattering;
-  const Rate streams = node.streams + sharing * to_return + node.paused;
-  const Rate sessions = node.sessions + to_streams(to_return) * capacity::kSessionWork;
-  return {{node.capacity, streams + node.pool, exposure + node.paused},
-          time_for(1 - kTimeForControls, sessions, streams, exposure + node.paused),
-          exposure + node.pool};
+  return {&node, std::max(node.absent, away_from(id, own) - twice)};
 }
 
-HubAccount::Slack HubAccount::slack(const Occupancy& own, Priority priority) const {
-  const bool newcomer = priority == Priority::kNewcomer;
-  const Entry self = entry_of(limits_.id, own, own, priority);
-  Slack slack;
-  slack.of.fill(Rate::unlimited());
-  slack.of[kTimeHere] = self.time.free() - own.guests_work - kTimeForStarts * own.processors;
-  // A node with no peer must be able to take its own viewers back after a restart. Nor has it any
-  // room for a peer's viewers that repair could take.
-  if (peers_.empty()) {
-    slack.of[kThisFails] = self.link.capacity - self.link.exposure - (newcomer ? own.pool : Rate{});
-    if (newcomer) slack.of[kPeerFails] = self.link.free() - own.repair;
-    return slack;
-  }
-
-  const auto unshared_room = [this](const Entry& node) {
-    return static_cast<double>(peers_.size()) * fair_room(node.link.capacity, peers_.size()) -
-           node.unshared;
-  };
-  // What the peers have free, and the most that the hub would lose with any one of them.
-  struct Others {
-    Rate free;
-    Rate dearest;
-
-    void add(const Share& node) {
-      const Rate has = std::max(Rate{}, node.free());
-      free += has;
-      dearest = std::max(dearest, node.exposure + has);
-    }
-  };
-  Others link{.free = newcomer ? Rate{} : lost_};
-  Others time{.free = !newcomer && lost_ > Rate{} ? capacity::kAmpleProcessors : Rate{}};
-  Rate unshared = unshared_room(self);
+Slack HubAccount::slack(const Occupancy& own, Priority priority) const {
+  absl::InlinedVector<NodeReport, 16> peers;
   for (const auto& [id, peer] : peers_) {
-    const Entry node = entry_of(id, peer.told ? *peer.told : own, own, priority);
-    link.add(node.link);
-    time.add(node.time);
-    unshared += unshared_room(node);
+    peers.push_back(report_of(id, peer.told ? *peer.told : own, own));
   }
-  slack.of[kThisFails] = link.free - self.link.exposure;
-  slack.of[kPeerFails] = link.free + self.link.free() - link.dearest;
-  if (newcomer) slack.of[kNoneShares] = unshared;
-  slack.of[kTimeIfThisFails] = time.free - self.time.exposure;
-  slack.of[kTimeIfPeerFails] = time.free + self.time.free() - time.dearest;
-  return slack;
-}
-
-bool HubAccount::has_time_for_newcomers(const Occupancy& own) const {
-  const Slack left = slack(own, Priority::kNewcomer);
-  return std::min({left.of[kTimeIfThisFails], left.of[kTimeIfPeerFails], left.of[kTimeHere]}) >
-         Rate{};
+  return slack_of({report_of(limits_.id, own, own), peers, lost_}, priority);
 }
 
 // All the nodes spend from the same slack, and learn of each other's spending late. So between two
@@ -179,7 +112,8 @@ double HubAccount::part() const {
 }
 
 Rate HubAccount::ration(const Occupancy& own) const {
-  return part() * slack(own, Priority::kControl).least();
+  const Slack left = slack(own, Priority::kControl);
+  return part() * std::min(left.least_on_links(), left.time.least());
 }
 
 HubAccount::Verdict HubAccount::judge(const Occupancy& before, const Occupancy& after,
@@ -190,17 +124,25 @@ HubAccount::Verdict HubAccount::judge(const Occupancy& before, const Occupancy& 
   told_.processors = before.processors;
   const Slack told = peers_.empty() ? was : slack(told_, priority);
   Verdict verdict = Verdict::kFits;
+  const auto test = [&](Rate at_last_word, Rate so_far, Rate then) {
+    if (then >= so_far - kNothing) return;
+    if (then < -kNothing) verdict = Verdict::kFull;
+    if (verdict == Verdict::kFull) return;
+    const Rate spent = at_last_word - then;
+    const bool first = so_far >= at_last_word - kNothing;
+    if (spent > part() * at_last_word && !first) verdict = Verdict::kNotYet;
+    if (spent > part() * at_last_word / 2) tell_soon(now);
+  };
+  const auto test_budget = [&](BudgetSlack Slack::* budget) {
+    const auto [t, w, l] = std::tie(told.*budget, was.*budget, left.*budget);
+    if (l.here < std::min(w.here, Rate{}) - kNothing) verdict = Verdict::kFull;
+    test(t.if_this_fails, w.if_this_fails, l.if_this_fails);
+    test(t.if_peer_fails, w.if_peer_fails, l.if_peer_fails);
+  };
+  test_budget(&Slack::link);
+  test(told.if_none_share, was.if_none_share, left.if_none_share);
   // A newcomer's processor time has been judged at the door, where a refusal costs less.
-  const std::size_t tests = priority == Priority::kNewcomer ? kTimeIfThisFails : kTests;
-  for (std::size_t test = 0; test < tests; ++test) {
-    if (left.of[test] >= was.of[test] - kNothing) continue;
-    if (left.of[test] < -kNothing) return Verdict::kFull;
-    if (test == kTimeHere) continue;  // no peer spends from it
-    const Rate spent = told.of[test] - left.of[test];
-    const bool first = was.of[test] >= told.of[test] - kNothing;
-    if (spent > part() * told.of[test] && !first) verdict = Verdict::kNotYet;
-    if (spent > part() * told.of[test] / 2) tell_soon(now);
-  }
+  if (priority != Priority::kNewcomer) test_budget(&Slack::time);
   return verdict;
 }
 
@@ -224,15 +166,14 @@ void HubAccount::review(const Occupancy& own, Time now) {
     if (peer.heard_at && now >= *peer.heard_at + kSilentAfter) {
       const Occupancy& last = peer.told ? *peer.told : own;
       peer.told = {.node = id, .capacity = last.capacity, .processors = last.processors};
+      count_guests();
     }
     (peer.told ? capacity : unheard) += (peer.told ? *peer.told : own).capacity;
     if (peer.told) had_ = std::max(had_, peer.told->hub_had);
     follow_overlap(id, (peer.told ? *peer.told : own).exposure, own, now);
   }
   // As for a newcomer, since guests who count for nothing now will go home.
-  const Slack left = slack(own, Priority::kNewcomer);
-  const bool is_sound =
-      std::min({left.of[kThisFails], left.of[kPeerFails], left.of[kNoneShares]}) >= Rate{};
+  const bool is_sound = slack(own, Priority::kNewcomer).least_on_links() >= Rate{};
   had_ = is_sound ? capacity : std::max(had_, capacity);
   lost_ = std::max(Rate{}, had_ - capacity - unheard);
 

@@ -2,38 +2,16 @@
 
 #include <absl/container/btree_map.h>
 
-#include <array>
-
 #include "service/sharing/access/flash_list.h"
+#include "service/sharing/access/slack.h"
 #include "service/sharing/access_policy.h"
 
 namespace kvod::sharing {
 
-// Whether a hub could lose any one of its nodes: what each node's viewers would need elsewhere must
-// fit in what its peers really have free. Every node keeps this account, from its own occupancy and
-// the last that each peer has told of.
-//
-// The room is for one failure, and is not kept a second time while that lasts. So a peer that has
-// fallen silent, or has never spoken, counts as an empty one, and guests count at their homes for
-// newcomers, and not at all for controls.
+// Keeps the latest report of each node of a hub, for `slack_of`, and says when this node must send
+// its own. A peer that has fallen silent, or has never spoken, counts as an empty one.
 class HubAccount {
  public:
-  enum Test : std::uint8_t {
-    kThisFails,
-    kPeerFails,   // the one whose failure would be worst
-    kNoneShares,  // newcomers leave room in the hub as a whole for viewers to drift apart
-    // The first two again, for processor time, and whether this node has time for its own work.
-    kTimeIfThisFails,
-    kTimeIfPeerFails,
-    kTimeHere,
-    kTests,
-  };
-  // The streams that each test leaves, or lacks.
-  struct Slack {
-    std::array<Rate, kTests> of;
-
-    Rate least() const { return std::ranges::min(of); }
-  };
   enum class Verdict : std::uint8_t {
     kFits,
     kNotYet,  // the peers must first hear what this node has taken so far
@@ -54,7 +32,6 @@ class HubAccount {
   // What a node's viewers take as guests of the others.
   Rate away_from(AccessId home, const Occupancy& own) const;
   Slack slack(const Occupancy& own, Priority priority) const;
-  bool has_time_for_newcomers(const Occupancy& own) const;
   // What controls here may take of it before the peers have heard again.
   Rate ration(const Occupancy& own) const;
   // Of a change to this node. One that takes nothing more always fits.
@@ -72,27 +49,11 @@ class HubAccount {
   void review(const Occupancy& own, Time now);
   Time deadline() const { return peers_.empty() ? kNever : tell_at_; }
 
-  // The room that each of so many equal nodes would have to keep, if all were full.
-  static Rate fair_room(Rate capacity, std::size_t peers);
-
  private:
   struct Peer {
     std::optional<Occupancy> told;  // for a moment, it is taken to be just like this node
     std::optional<Time> heard_at;   // or else when it first could have been
     FlashList on_flash;
-  };
-  // One node's part of one budget, as the account counts it.
-  struct Share {
-    Rate capacity;
-    Rate used;
-    Rate exposure;
-
-    Rate free() const { return capacity - used; }
-  };
-  struct Entry {
-    Share link;
-    Share time;
-    Rate unshared;
   };
   // Boxes that have left a node without a word are counted there too, until it finds that out.
   struct Overlap {
@@ -104,13 +65,15 @@ class HubAccount {
   };
 
   void follow_overlap(AccessId home, Rate at_home, const Occupancy& own, Time now);
-  Entry entry_of(AccessId id, const Occupancy& node, const Occupancy& own, Priority priority) const;
+  void count_guests();
+  NodeReport report_of(AccessId id, const Occupancy& node, const Occupancy& own) const;
   double part() const;
 
   const AccessLimits& limits_;
   absl::btree_map<AccessId, Peer> peers_;
   absl::btree_map<AccessId, Time> strangers_;  // when each was last heard
   absl::btree_map<AccessId, Overlap> overlaps_;
+  std::map<AccessId, Rate> at_peers_;  // their guests, by home
   Occupancy told_;
   Time told_at_ = Time::min();
   Time tell_at_{};

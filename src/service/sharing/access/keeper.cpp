@@ -129,7 +129,8 @@ void Keeper::fill(Film& film, Time now) {
 
   // A crowd's film is urgent. What is only for the flash leaves most of the room to newcomers.
   const double spare =
-      std::min(servers_.spare(film), feeds_.room_in(limits_.synch_buffer)) / film.rate;
+      std::min(servers_.spare(film), most_through(limits_.synch_buffer) - feeds_.intake()) /
+      film.rate;
   const double most =
       std::min(kMostFillStreams, film.whole ? running + spare / 8 : (running + spare) / 8);
   const BlockIndex each = film.timeline.block_from(kFillStream);

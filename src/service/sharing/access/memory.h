@@ -7,6 +7,13 @@
 
 namespace kvod::sharing {
 
+// The film that can pass through a synch buffer, which holds a block that is coming and one that is
+// going for each stream.
+constexpr Rate most_through(ByteCount buffer) {
+  constexpr Seconds kWorkingRoom = 0.9;
+  return rate_of(buffer, kWorkingRoom);
+}
+
 // Film in the synch buffer: each of these blocks from when one phase reaches it until another does.
 struct Hold {
   BlockRange blocks;

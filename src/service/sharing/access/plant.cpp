@@ -12,7 +12,7 @@ Plant::Plant(const AccessLimits& limits, Streams& transport)
     : limits_(limits),
       transport_(transport),
       budget_(limits.streams, kMargins),
-      exposure_(limits),
+      reservations_(limits),
       hub_(limits) {
   set_limits();
 }
@@ -25,7 +25,7 @@ void Plant::set_limits() {
 }
 
 Rate Plant::fair_room() const {
-  return HubAccount::fair_room(budget_.ceiling(Priority::kFailover), limits_.peers.size());
+  return sharing::fair_room(budget_.ceiling(Priority::kFailover), limits_.peers.size());
 }
 
 Occupancy Plant::occupancy() const {
@@ -38,7 +38,7 @@ Occupancy Plant::occupancy() const {
                  .short_of_time = limits_.short_of_time,
                  .processors = limits_.processors,
                  .guests_work = guests_};
-  exposure_.describe(node);
+  reservations_.describe(node);
   return node;
 }
 
@@ -54,8 +54,8 @@ double Plant::falls_on_servers(const Film& film) const {
 
 void Plant::keep_room() {
   const Occupancy node = occupancy();
-  const Rate for_a_peer = node.capacity - node.streams -
-                          hub_.slack(node, Priority::kControl).of[HubAccount::kPeerFails];
+  const Rate for_a_peer =
+      node.capacity - node.streams - hub_.slack(node, Priority::kControl).link.if_peer_fails;
   // A node that is impaired is not to be filled to the limit that it has only just found.
   const Rate room = limits_.impairment > Rate{} ? fair_room() : for_a_peer;
   const Rate for_failure = std::max(Rate{}, room - guests_);
@@ -78,8 +78,8 @@ Rate Plant::free_for_controls() const {
 
 bool Plant::has_time_to_start() const {
   const Rate starting = budget_.starting();
-  return starting == Rate{} ||
-         capacity::work_of(exposure_.viewers(), budget_.reserved(), starting) < limits_.processors;
+  return starting == Rate{} || capacity::work_of(reservations_.viewers(), budget_.reserved(),
+                                                 starting) < limits_.processors;
 }
 
 Rate Plant::free_in_fair_share(Priority priority) const {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "service/sharing/access/exposure.h"
 #include "service/sharing/access/hub_account.h"
+#include "service/sharing/access/reservations.h"
 #include "service/sharing/access/routes.h"
 
 namespace kvod::sharing {
@@ -36,7 +36,7 @@ class Plant {
   }
   Streams& transport() { return transport_; }
 
-  Exposure& exposure() { return exposure_; }
+  Reservations& reservations() { return reservations_; }
   HubAccount& hub() { return hub_; }
   const HubAccount& hub() const { return hub_; }
   Occupancy occupancy() const;
@@ -64,7 +64,7 @@ class Plant {
   const AccessLimits& limits_;
   Streams& transport_;
   capacity::Budget budget_;
-  Exposure exposure_;
+  Reservations reservations_;
   HubAccount hub_;
   StreamId last_id_{};
   FlashList on_flash_;

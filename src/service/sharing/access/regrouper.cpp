@@ -186,13 +186,8 @@ Time Regrouper::regroup(Film& film, Time now) {
   if (pass.may_order) feeds_.order(film, pass.sources, pass.priority, hurried, {}, now);
   const std::size_t needed = scan_leases_needed(film);
   std::size_t scans = 0;
-  feeds_.release_if(film, [&](const Feed& feed) {
-    if (feed.use == Use::kScan) return ++scans > needed;
-    return feed.use == Use::kStandby && std::ranges::none_of(film.viewers, [&](const Viewer* v) {
-             return v->id == feed.sole_reader && v->mode == Mode::kPause &&
-                    now < v->since + capacity::Budget::kStandby;
-           });
-  });
+  feeds_.release_if(film,
+                    [&](const Feed& feed) { return feed.use == Use::kScan && ++scans > needed; });
   if (feeds_.retry_moves(film, now)) pass.next = std::min(pass.next, now + kRetryMovesAfter);
   if (!film.unfilled[0].empty() || !film.unfilled[1].empty()) {
     pass.next = std::min(pass.next, now + 2s);

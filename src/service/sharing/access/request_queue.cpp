@@ -93,13 +93,14 @@ void RequestQueue::retry_answered(Time now) {
 bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
   const Film& film = *newcomer.film;
   if (newcomer.standing != Standing::kNewcomer) return false;
+  // Even one whose film is on flash does not pass a control that waits.
+  if (servers_.is_awaited(film, now)) return true;
   if (film.is_resident(Track::kPlay)) {
     constexpr double kFew = 0.1;  // drives that follow one ranking still differ a little
     return plant_.falls_on_servers(film) > kFew &&
            (servers_.are_full(film.rate, now) || !servers_.could_back_flash(film.rate));
   }
-  return (servers_.are_full(film.rate, now) ||
-          !servers_.could_lose_one(limits_.servers, film.rate) || servers_.is_awaited(film, now));
+  return servers_.are_full(film.rate, now) || !servers_.could_lose_one(limits_.servers, film.rate);
 }
 
 // A node does not know how many viewers it had before a restart, if its peers have restarted too.

@@ -13,10 +13,7 @@ void Servers::up(ServerId server, Time now) {
   told_.erase(server);
 }
 
-void Servers::down(ServerId server) {
-  loads_.erase(server);
-  has_lost_one_ = true;
-}
+void Servers::down(ServerId server) { loads_.erase(server); }
 
 void Servers::set_trust(ServerId server, bool trusted) {
   if (trusted) {
@@ -227,7 +224,9 @@ void Servers::tell(Seconds stream_worth, int servers) {
   constexpr Rate kFewPaused = from_streams(0.2);
   // Nobody is turned away for long on old word, either way: a server answers this with its load.
   const bool bars = spare() < kOneStream || !could_lose_one(servers, kOneStream);
-  const bool lacks_one = has_lost_one_ && std::ssize(loads_) < servers;
+  const bool lacks_one = std::ranges::any_of(sizes_, [&](const auto& heard) {
+    return is_up(heard.first) ? !trusts(heard.first) : std::ssize(loads_) < servers;
+  });
   for (const auto& [server, load] : loads_) {
     Outlook& told = told_[server];
     const Rate exposure = std::max(Rate{}, claims_[server].exposure);

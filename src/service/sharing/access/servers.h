@@ -67,7 +67,6 @@ class Servers {
   absl::flat_hash_map<ServerId, Outlook> told_;
   absl::flat_hash_set<ServerId> distrusted_;
   Rate exposure_on_flash_;
-  bool has_lost_one_ = false;
   Time all_up_by_{};
   ServerId messenger_{};
 };

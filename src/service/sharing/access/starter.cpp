@@ -31,15 +31,23 @@ Cost cost_of(const Viewer& viewer, Time now) {
   for (const auto& [second, viewers] : film.clusters) playing += viewers;
   const int riders = viewer.riders();
   return {.plant = 1.0 / std::max(1, riders),
-          .servers = std::min(1.0, static_cast<double>(streams) / playing),
-          .in_crowd = riders > kCrowd};
+          .servers = std::min(1.0, static_cast<double>(streams) / playing)};
 }
 
 // One who comes from another node already paused is taken to have shared with those at its place.
 Cost cost_of_arrival(const Film& film, Seconds position) {
   const auto others = film.pauses.find(place_of(position));
   const int company = 1 + (others == film.pauses.end() ? 0 : others->second);
-  return {.plant = 1.0 / company, .servers = 1.0 / company, .in_crowd = company > kCrowd};
+  return {.plant = 1.0 / company, .servers = 1.0 / company};
+}
+
+// Counts an admitted viewer in or out, where it plays or has paused.
+void count_place(const Viewer& viewer, int sign) {
+  Film& film = *viewer.film;
+  if (viewer.plays()) count_at(film.clusters, second_of(viewer.picture), sign);
+  if (viewer.mode == Mode::kPause) {
+    count_at(film.pauses, place_of(viewer.position(viewer.since)), sign);
+  }
 }
 
 // Whether the first film that the viewer lacks is on a stream that goes on, for it alone.
@@ -158,14 +166,10 @@ class Starter::Trial {
     const bool takes_nothing =
         viewer_.admitted ? mode == Mode::kPause : viewer_.standing == Standing::kHomecoming;
     if (priority == Priority::kFailover || takes_nothing) return HubAccount::Verdict::kFits;
-    const Viewer changed{
-        .film = viewer_.film, .box = viewer_.box, .mode = mode, .picture = picture};
-    Exposure& exposure = plant_.exposure();
-    if (viewer_.admitted) exposure.count(viewer_, -1);
-    exposure.count(changed, 1);
+    const std::optional<Reservation> held = viewer_.reservation;
+    plant_.reservations().hold(viewer_, mode, picture);
     const Occupancy after = plant_.occupancy();
-    exposure.count(changed, -1);
-    if (viewer_.admitted) exposure.count(viewer_, 1);
+    plant_.reservations().restore(viewer_, held);
     return plant_.hub().judge(occupancy_, after, priority, now_);
   }
 
@@ -315,7 +319,6 @@ Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
     rise = trial.rise();
     if (supplied) {
       trial.keep();
-      if (mode == Mode::kPause && viewer.plays()) stand_by(viewer, now);
       if (viewer.plays()) {
         viewer.lacking = viewer.lacking & lacking;
       } else if (viewer.mode != Mode::kScan || mode != Mode::kScan) {
@@ -340,15 +343,6 @@ Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
   return Outcome::kAsking;
 }
 
-// Newcomers must not take the streams that a viewer who has just paused will want back.
-void Starter::stand_by(Viewer& viewer, Time now) {
-  Film& film = *viewer.film;
-  viewer.standby = plant_.budget().stand_by(now, viewer.cost.plant * film.rate);
-  const auto own = std::ranges::find(film.feeds, own_feed(viewer, now), &Feed::id);
-  if (own == film.feeds.end() || own->id == FeedId{}) return;
-  feeds_.order(film, {.use = Use::kStandby, .server = own->server, .sole_reader = viewer.id}, now);
-}
-
 void Starter::conclude(Viewer& viewer, Mode mode, Phase picture, Time now) {
   // A box starts its picture a moment after its grant, and its first report may not allow for that.
   constexpr Seconds kMayGain = 1;
@@ -357,17 +351,17 @@ void Starter::conclude(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.may_have_stood = 0;
   viewer.shows = false;
   viewer.leads.reset();
-  if (mode != Mode::kPause) viewer.standby = {};
   set_course(viewer, mode, picture, now);
   plant_.transport().lease_asks(now, rider_of(viewer.id), viewer.asks.rate());
 }
 
 void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
-  if (std::exchange(viewer.admitted, true)) plant_.exposure().count(viewer, -1);
+  if (std::exchange(viewer.admitted, true)) count_place(viewer, -1);
   viewer.mode = mode;
   viewer.picture = picture;
   viewer.since = now;
-  plant_.exposure().count(viewer, 1);
+  count_place(viewer, 1);
+  plant_.reservations().hold(viewer, mode, picture);
   // The servers need its place only to plan merges, and are told at the title's next regrouping.
   if (!viewer.reported && work_.is_rushed(now)) return;
   if (viewer.film->informed.empty()) {
@@ -381,7 +375,8 @@ void Starter::stop(Viewer& viewer, Time now) {
   viewer.asks = {};
   viewer.split_at.reset();
   plant_.transport().lease_asks(now, rider_of(viewer.id), {});
-  if (viewer.admitted) plant_.exposure().count(viewer, -1);
+  if (viewer.admitted) count_place(viewer, -1);
+  plant_.reservations().release(viewer);
   viewer.picture = Phase::passing(viewer.position(now), now);
   viewer.since = now;
   viewer.mode = Mode::kPause;

@@ -43,7 +43,6 @@ class Starter {
 
   Outcome play(Viewer& viewer, Terms terms, Time now);
   Outcome stand(Viewer& viewer, Terms terms, Time now);
-  void stand_by(Viewer& viewer, Time now);
   void conclude(Viewer& viewer, Mode mode, Phase picture, Time now);
 
   Plant& plant_;

@@ -69,7 +69,9 @@ std::vector<Film*> AccessPolicy::State::films() {
 void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standing standing,
                                const Box& box, const Command& command) {
   if (Viewer* old = find(id)) close(now, *old);
-  if (!is_admitted(standing) && feeds_.room_in(limits_.synch_buffer) < Rate{}) {
+  // A viewer who is merging has two feeds, but the second one's film is held, and booked as such.
+  const Rate passing = std::min(feeds_.intake(), plant_.reservations().unshared());
+  if (!is_admitted(standing) && passing > most_through(limits_.synch_buffer)) {
     return effects_.refused(now, id, "the service is full");
   }
   Film& film = film_of(title);
@@ -77,7 +79,7 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
   viewer.picture = Phase::passing(title.timeline.time_of(command.frame), now);
   viewer.since = now;
   film.viewers.push_back(&viewer);
-  plant_.exposure().arrive(viewer, now);
+  plant_.reservations().arrive(viewer, now);
   work_.count_request(now);
   tidy_up(film, now);
 
@@ -186,11 +188,7 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
   }
   viewer.box.buffer = box.buffer;
   viewer.box.line = box.line;
-  if (box.home != viewer.box.home) {
-    if (viewer.admitted) plant_.exposure().count(viewer, -1);
-    viewer.box.home = box.home;
-    if (viewer.admitted) plant_.exposure().count(viewer, 1);
-  }
+  if (std::exchange(viewer.box.home, box.home) != box.home) reserve_afresh(viewer);
 
   // A lease for repair may rise into the room for a failure, as far as that is free.
   constexpr double kWorthChanging = 0.002;
@@ -202,11 +200,14 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
     change = std::clamp((free - from_streams(0.001)) / viewer.film->rate, 0.0, change);
   }
   if (!viewer.admitted || std::abs(change) < kWorthChanging) return;
-  plant_.exposure().count(viewer, -1);
   viewer.box.repair_share += change;
-  plant_.exposure().count(viewer, 1);
+  reserve_afresh(viewer);
   viewer.asks = budget.book({Plant::asks_of(viewer, viewer.mode)});
   plant_.transport().lease_asks(now, rider_of(viewer.id), viewer.asks.rate());
+}
+
+void AccessPolicy::State::reserve_afresh(Viewer& viewer) {
+  if (viewer.admitted) plant_.reservations().hold(viewer, viewer.mode, viewer.picture);
 }
 
 void AccessPolicy::State::close(Time now, Viewer& viewer) {
@@ -263,16 +264,16 @@ void AccessPolicy::State::restart_the_stalled(Film& film, Time now) {
 
 // Guests go first, and then those who have a stream to themselves, the newest of each.
 void AccessPolicy::State::set_limits(Time now, const AccessLimits& limits) {
+  // What a crowd counts for depends on the number of peers.
   const bool rehoused = limits.peers != limits_.peers;
-  const auto count_all = [&](int change) {
-    for (const auto& [id, viewer] : viewers_) {
-      if (viewer.admitted) plant_.exposure().count(viewer, change);
-    }
-  };
-  if (rehoused) count_all(-1);
+  if (rehoused) {
+    for (auto& [id, viewer] : viewers_) plant_.reservations().release(viewer);
+  }
   if (limits.short_of_time != limits_.short_of_time) plant_.hub().tell_soon(now);
   limits_ = limits;
-  if (rehoused) count_all(1);
+  if (rehoused) {
+    for (auto& [id, viewer] : viewers_) reserve_afresh(viewer);
+  }
   plant_.set_limits();
   const auto fits = [this] { return plant_.budget().free_for(Priority::kFailover) >= Rate{}; };
   if (fits()) return;
@@ -355,7 +356,6 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Granted& grant
   if (film == nullptr) return;
   const Phase asked = std::ranges::find(film->feeds, granted.feed, &Feed::id)->phase;
   const Feed& feed = feeds_.granted(*film, granted, now);
-  if (feed.use == Use::kStandby) return;
   // Its film is kept until the title is next regrouped, which sees who wants it.
   if (feed.carries_play()) {
     const Phase leaves = feed.use == Use::kFill ? Phase::never() : feed.phase - 4 * kLead;
@@ -476,7 +476,7 @@ void AccessPolicy::State::shed(Time now) {
 void AccessPolicy::State::begin(Time now) {
   work_.begin_turn();
   plant_.budget().advance(now);
-  plant_.exposure().advance(now);
+  plant_.reservations().advance(now);
   if (now >= plant_.hub().deadline()) {
     Occupancy own = plant_.occupancy();
     plant_.hub().review(own, now);

@@ -54,6 +54,7 @@ class AccessPolicy::State {
   void regroup(Film& film, Time now);
   void lose(Film& film, const Feed& feed, Time now);
   bool rides_on(Time now, Viewer& viewer, const Command& command);
+  void reserve_afresh(Viewer& viewer);
   void displace(Viewer& viewer, Time now, BlockIndex unsent_from = kLastBlock);
   void restart_the_stalled(Film& film, Time now);
   void shed(Time now);

@@ -152,7 +152,11 @@ void Admission::review(Time now) {
   for_a_node_ = held_nowhere_else_ = {};
   if (now >= landed_by_) landing_ = {};
   Rate paused;
-  took_over_ = took_over_ && budget_.free_for(Priority::kFailover) < for_a_server_ + budget_.pool();
+  // One node's word may be only of its own path, and the others go on filling that server.
+  const auto lacking = std::ranges::count_if(
+      nodes_, [](const auto& entry) { return entry.second.outlook.lacks_a_server; });
+  const bool has_room = budget_.free_for(Priority::kFailover) >= for_a_server_ + budget_.pool();
+  took_over_ = 2 * lacking > std::ssize(nodes_) || (took_over_ && !has_room);
   for (auto& [id, node] : nodes_) {
     // When a node dies its buffer is lost, and each of its viewers needs a stream for a while.
     const auto [riding, alone] = census[id];
@@ -163,7 +167,6 @@ void Admission::review(Time now) {
           std::max(held_nowhere_else_, more * to_streams(alone) / to_streams(riding));
     }
     paused += node.outlook.paused;
-    took_over_ = took_over_ || node.outlook.lacks_a_server;
     const Rate old = node.repair.rate();
     const Rate free = std::min(budget_.free_for(Priority::kFailover),
                                budget_.streams() - budget_.reserved() - budget_.starting());

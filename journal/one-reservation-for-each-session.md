@@ -1,0 +1,47 @@
+# One reservation for each session
+
+## The problem
+
+The hub's account refused viewers beside room. A pair of 1,000 viewers on nodes of 1,250 streams held 796 of them, and refused 2,920 openings (simulated, `pair-with-a-quarter-to-spare`).
+Its rules were spread over five files, and each change of a viewer had to be counted out and in again by hand, in floating point, with 33 clamps at zero to hide a miss.
+
+## What we found
+
+| Cause | Cure |
+|---|---|
+| A box that hears no multicast counted for two streams: its own, and one more for not sharing. With two such boxes in five, 1.25 streams for each viewer could never be enough | It reserves one stream, and is in no crowd |
+| A paused viewer was counted four times: in a standby ledger at each hop, and in a sum at each | The session keeps its reservation through a pause, and each hop keeps one sum. The standby ledger and its feeds are gone |
+| The synch buffer's working room was charged twice for a viewer who is merging, and at one rate for all titles | It is charged at each title's rate, for the feeds or the viewers, whichever are fewer |
+| A newcomer whose film was on flash passed controls that waited for that film's servers | It waits like any other |
+| Servers opened their room for a failure on one node's word, and so could not be told of a lossy server | They open it on most nodes' word, whether the server is down or left. [The first cure](bug-room-kept-twice-beside-a-lossy-server.md) failed because one node's bad path was enough |
+
+We had expected the overlaps and the boxes that are away to cause the refusals in a rolling restart. After these cures there were none.
+
+| With all of these | Before | After |
+|---|---|---|
+| That pair, with a storm and each node restarted in turn (simulated): viewers; refusals | 796; 2,920 | 1,000; 0 |
+| Three pairs of a million homes, with 27,000 screens on six servers (planned): viewers; refusals | 25,547; 210,607 | 26,727; 0 |
+
+The cures were measured together. The last three each turned the one test that names them.
+
+## The shape
+
+- A `Reservation` is a value that its viewer holds. `Reservations` takes out exactly what it put in, in whole units, and asserts that no sum goes under zero.
+- `slack_of` is a pure function of the nodes' reports. Each budget is a `Share` at each node, and all get the same tests. The link and [processor time](booking-processor-time.md) are two.
+  A service group would be a third, with one test: its nodes' shares together fit.
+- `HubAccount` only keeps the reports, and rations what a node takes between two of them.
+
+## What stays, and why
+
+| Rule | Why it was not deleted |
+|---|---|
+| The capacity that has left a hub | A hub that is short because a node has left looks just like one that is short because boxes came back. In the first, controls must go on, and in the second they must wait. Only memory tells them apart |
+| The overlap of a guest and its home's last report | Counting a guest only after 5 s needs a clock for each guest, which is no less state, and it fails after a cold start |
+| A server's room while guests land, and after a takeover | Servers do not hear each other, so none can apply one function to all their reports |
+
+## Not cured
+
+- **Boxes that come back after three minutes** (`Hub.ExpectedToFail*`). That test has them admitted into room that another test gives to newcomers at 190 s. Giving the room up slowly would pass both, and would only move the limit to six minutes, so we did not.
+- **A standby for each stream on a named peer** was not built. A box chooses its peer, and tries another when that is full, so the pool is what the hub really has.
+- **Boxes that lie.** A flight is booked as a guest at once, but a node still cannot tell a false one, and may refuse none.
+- **Intake.** The feeds' rates are now summed, but the node has no capacity to test that sum against. Loss from most servers at once looks the same whether its link is full or merely lossy, and a limit that is learnt from the second refuses viewers after the fault has healed.

@@ -1,0 +1,119 @@
+#include "service/sharing/access/slack.h"
+
+#include "base/core/error.h"
+
+namespace kvod::sharing {
+namespace {
+
+// Viewers who shared a stream no longer do once they are spread over many peers, and each starts
+// there with the largest repair lease. A node may take on this much more than it sends.
+constexpr double kLostSharing = 0.3;
+// A guest's start, spread over the seconds in which it must land, as a multiple of its session's
+// work. One of a crowd needs it too.
+constexpr double kLanding = 1.5;
+// Newcomers leave this share of the processors' time to controls.
+constexpr double kTimeForControls = 0.1;
+// Lasting work leaves this share to starts, except while a failure's guests land.
+constexpr double kTimeForStarts = 0.07;
+
+// One node's part of one budget.
+struct Share {
+  Rate capacity;
+  Rate used;
+  Rate exposure;  // what its viewers would take of its peers' parts
+
+  Rate free() const { return capacity - used; }
+};
+
+struct Shares {
+  Share link;
+  Share time;
+  Rate unshared;  // what its playing viewers would take if none but crowds shared
+};
+
+// What a node's peers have free of one budget, and the most that the hub would lose with any one.
+struct Others {
+  Rate free;
+  Rate dearest;
+
+  void add(const Share& peer) {
+    const Rate has = std::max(Rate{}, peer.free());
+    free += has;
+    dearest = std::max(dearest, peer.exposure + has);
+  }
+  void test(const Share& own, BudgetSlack& slack) const {
+    slack.if_this_fails = free - own.exposure;
+    slack.if_peer_fails = free + own.free() - dearest;
+  }
+};
+
+// For a newcomer, the hub must be sound once everybody is back and playing, and crowds have begun
+// to scatter. `sharing` is the part of their reservations that viewers really lease.
+Shares shares_of(const NodeReport& report, double sharing, bool for_newcomer) {
+  const Occupancy& node = *report.node;
+  Rate used = node.streams;
+  Rate exposure = node.exposure;
+  Rate sessions = node.sessions;
+  Rate pool;
+  Rate processors = node.processors;
+  if (for_newcomer) {
+    used += sharing * report.away + node.paused;
+    exposure += report.away + node.scattering;
+    sessions += to_streams(report.away) * capacity::kSessionWork;
+    pool = node.pool;
+    processors *= 1 - kTimeForControls;
+  }
+  const Rate paused_elsewhere = (1 + kLostSharing) * node.paused;
+  return {.link = {node.capacity, used + pool, exposure},
+          .time = {processors, sessions + used, (1 + kLanding) * sessions + exposure},
+          .unshared = exposure - paused_elsewhere + pool};
+}
+
+}  // namespace
+
+Rate fair_room(Rate capacity, std::size_t peers) {
+  if (peers == 0) return {};
+  const auto others = static_cast<double>(peers);
+  const double swell = 1 + kLostSharing * (others - 1) / others;
+  return capacity * swell / (others + swell);
+}
+
+Slack slack_of(const HubReports& hub, Priority priority) {
+  ensure(priority != Priority::kFailover, "a failure's viewers are not held to the hub's account");
+  const bool for_newcomer = priority == Priority::kNewcomer;
+  const Occupancy& node = *hub.own.node;
+  const double sharing = node.exposure > node.streams ? node.streams / node.exposure : 1;
+  const Shares own = shares_of(hub.own, sharing, for_newcomer);
+  Slack slack;
+  slack.time.here = own.time.free() - node.guests_work - kTimeForStarts * node.processors;
+  // A node with no peer must be able to take its own viewers back after a restart. Nor has it any
+  // room for a peer's viewers that repair could take.
+  if (hub.peers.empty()) {
+    slack.link.if_this_fails = node.capacity - own.link.exposure;
+    if (!for_newcomer) return slack;
+    slack.link.if_this_fails -= node.pool;
+    slack.link.here = own.link.free() - node.repair;
+    return slack;
+  }
+
+  const auto room_to_drift = [peers = hub.peers.size()](const Shares& each) {
+    return static_cast<double>(peers) * fair_room(each.link.capacity, peers) - each.unshared;
+  };
+  // For controls, a node that has left is one that is down.
+  const bool lacks_a_node = !for_newcomer && hub.departed > Rate{};
+  Others links{.free = lacks_a_node ? hub.departed : Rate{}};
+  Others times{.free = lacks_a_node ? capacity::kAmpleProcessors : Rate{}};
+  Rate to_drift = room_to_drift(own);
+  for (const NodeReport& report : hub.peers) {
+    const Shares peer = shares_of(report, sharing, for_newcomer);
+    links.add(peer.link);
+    times.add(peer.time);
+    to_drift += room_to_drift(peer);
+  }
+  links.test(own.link, slack.link);
+  times.test(own.time, slack.time);
+  if (for_newcomer) slack.if_none_share = to_drift;
+  return slack;
+}
+
+}  // namespace kvod::sharing
