@@ -31,6 +31,9 @@ The cures were measured together. The last three each turned the one test that n
   A service group would be a third, with one test: its nodes' shares together fit.
 - `HubAccount` only keeps the reports, and rations what a node takes between two of them.
 
+A control waits its turn if it raises either its node's leases or its own reservation. At first only leases counted, and in `FullHub.ServesControlsOldestFirstThoughTheirBoxesMove`
+one viewer left its crowd ahead of jumps that were 2 s older. It joined groups at once, so we take it to have landed on another's stream.
+
 ## What stays, and why
 
 | Rule | Why it was not deleted |

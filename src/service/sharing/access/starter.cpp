@@ -41,6 +41,13 @@ Cost cost_of_arrival(const Film& film, Seconds position) {
   return {.plant = 1.0 / company, .servers = 1.0 / company};
 }
 
+// For its own viewers and its guests.
+Rate reserved_at(const Occupancy& node) {
+  Rate streams = node.exposure;
+  for (const auto& [home, guests] : node.guests) streams += guests;
+  return streams;
+}
+
 // Counts an admitted viewer in or out, where it plays or has paused.
 void count_place(const Viewer& viewer, int sign) {
   Film& film = *viewer.film;
@@ -140,7 +147,9 @@ class Starter::Trial {
     if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNoStart;
     const bool lacks_time = ceiling != Priority::kFailover && !plant_.has_time_to_start();
     const bool yields = !is_hurried(viewer_, now_) && (plant_.is_behind(now_) || lacks_time);
-    if ((rise_ > Rate{} && (!terms.may_take || budget.is_overdrawn())) ||
+    // A viewer who leaves a crowd takes more of the hub, even if it lands on another's stream.
+    const bool takes_more = rise_ > Rate{} || (reserves_more_ && !viewer_.restores_film());
+    if ((takes_more && !terms.may_take) || (rise_ > Rate{} && budget.is_overdrawn()) ||
         (start && (!terms.may_start || yields || !budget.can_start(*start)))) {
       return Outcome::kNoStart;
     }
@@ -170,6 +179,7 @@ class Starter::Trial {
     plant_.reservations().hold(viewer_, mode, picture);
     const Occupancy after = plant_.occupancy();
     plant_.reservations().restore(viewer_, held);
+    reserves_more_ = held && reserved_at(after) > reserved_at(occupancy_);
     return plant_.hub().judge(occupancy_, after, priority, now_);
   }
 
@@ -183,6 +193,7 @@ class Starter::Trial {
   Rate before_;
   Occupancy occupancy_;
   Rate rise_;
+  bool reserves_more_ = false;
   bool kept_ = false;
 
  public:
