@@ -32,6 +32,15 @@ A box is touched some 40 times a second, and has left every cache in between.
 | Headers checked as a train is read, and not after the line's delay | 3% | | The profile |
 | A heap of timers that does not write to the timers | None that we could see | None | The profile |
 
+In all, in µs for each viewer-second, from single runs:
+
+| | Before | Now | Only headers |
+|---|---|---|---|
+| 6 Mbit/s | 920 to 1,000 | 640 to 770 | 535 |
+| 60 kbit/s, in the same run | 107 | 86 | |
+
+So they are still over three times their roofline. Three alternating pairs of runs were spoilt by the machine's other work, in which both programs refused half of their viewers or more.
+
 No check is weaker. A test holds a train's reassembly to that of its packets one by one, and another flips a bit in each byte of the pattern.
 The simulator still delivers single packets, through the same code, so no seed changed.
 

@@ -11,6 +11,9 @@
 | 1% | 0.95; 0.10 | 1.0%; 2.3% | 19 |
 | 1%, in bursts of 8 | 0.34; 0.16 | 1.0%; 2.8% | 8 |
 
+To bound the gain we ran 2,000 viewers on lines that lose only 0.04%, which cut the asks by 88%, as six packets would. The node took 450 µs a viewer-second against 530, and its head 92 against 114.
+That is one run each on a busy machine, and the dearer one admitted a quarter fewer, so 15% is the most that it can give.
+
 **Made once by the node** it loses outright. Making it takes 92 µs a block, which is 190 for each viewer-second that comes from upstream.
 
 **Stored at ingest** it costs the node nothing to make. We did not build that, so its gain is only the bound above. It takes 2.3% of every disk, drive, buffer and link, whatever the lines lose,

@@ -15,12 +15,17 @@ From flash, a node carried 0.8 of nginx's viewers. Figures are **run**, as in [c
 Huge pages [had lost before](paying-for-pacing.md), because their first touch came while viewers arrived. `reserve_buffer` now takes it beforehand.
 Sealing in place at first cost 3% *more*, while the pattern was still written 16 bytes at a time.
 
+Eight servers had carried 1,720 to 1,770 viewers a core here. With the first three changes they carried 1,940. With [lanes](lanes.md) too they carried 2,210 in a disturbed run, and 2,660 in one where boxes lost almost nothing.
+The aim is **not shown to be met**. Each has only 230 streams here, and so wakes for little. One server alone sent 1,900 to 2,000 streams on 0.71 cores, twice, which is about 2,900 viewers a core. We did not reach 3,750 streams: the server had room, but its one access node refused the rest. We had given that node only a second of buffer for each viewer, which is the likely cause.
+
 A server's answer to an ask walks all of that node's streams of the title. With one server and one node that was 6% of it, and it grows with the square of a title's streams.
 
 ## The node's reading
 
 The kernel's copy was 56% of the workers. It is faster from huge pages, which come as a few long pieces, so the servers' change was this side's largest gain too. A network card would not show it.
 The pool's tree of free memory took 6.5%, since it lies within cold blocks, and reading each header 3.5%. Now a rested block goes to the next of its size, and a train's headers are only compared with its first.
+
+The workers went from 187 to 210 µs a viewer-second to 150 with the servers' pages, and to 123 to 142 with the rest. The copy is now under half, and the remainder is waking and system calls.
 
 We did not build the model's reader, which takes 32 trains a call into slabs with no peek. A block must lie in one piece to be lent, mended and written to flash.
 From a slab that takes a second copy: 14 and 13 µs a block, against 20 for one copy into place. Seven peeks cost about the difference.
@@ -29,6 +34,9 @@ From a slab that takes a second copy: 14 and 13 µs a block, against 20 for one 
 
 Reading was 0.36 of the node's 1.5 cores. A third of that is threads that sleep twice for each block. The checksum ran at 13 GB/s, as xxHash's plain entry uses only SSE2; its dispatching one takes 13 µs a cold block for 28.
 But most of the cost is not reading. With 33 titles most film goes by multicast, in trains of 8 packets, and loopback charges the node for handing each train to each box host: 0.79 cores of sending, against 0.5 for half as much film again by unicast.
+
+With the faster checksum the node carried 1,340 viewers a core, and with lanes 1,520, each once on a busy machine. nginx has 1,790 on a quiet one, and was not run beside them. So the aim is **not met**.
+We would next send longer trains to a group, and then read by io_uring.
 
 ## Why Friday's nodes took in three times what was played
 
