@@ -22,6 +22,8 @@ or lost a length: up to 1.3% more at an access node, and up to 1.5% less at a se
 
 ## Left for a rate per title
 
+[A later entry](a-rate-for-each-title.md) has done most of this, and has the current list.
+
 - Nothing sets `Title::rate`. Ingest must measure it, and the stored `Asset` and a box's description of a title must carry it.
 - `Receiver` gives every line `kUsualLine`, and policy reads it from there. Groups' trains, servers' starts and `plan` use the constant.
   `line.cpp` assumes 64 KB of queue, and `Queue::of_box` has its own 8 streams.

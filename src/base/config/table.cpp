@@ -143,6 +143,20 @@ std::vector<int> Table::integers(std::string_view key, int low, int high) {
   return result;
 }
 
+std::vector<double> Table::numbers(std::string_view key, double low, double high) {
+  std::vector<double> result;
+  const toml::node* found = node(key);
+  if (found == nullptr) return result;
+  const std::string rule = fmt::format("must be a list of numbers from {} to {}", low, high);
+  if (!found->is_array()) reject(key, rule);
+  for (const toml::node& item : *found->as_array()) {
+    const std::optional<double> value = item.value<double>();
+    if (!value || std::isnan(*value) || *value < low || *value > high) reject(key, rule);
+    result.push_back(*value);
+  }
+  return result;
+}
+
 std::vector<std::string> Table::texts(std::string_view key) {
   std::vector<std::string> result;
   const toml::node* found = node(key);

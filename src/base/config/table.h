@@ -35,6 +35,7 @@ class Table {
 
   // These four read a missing key as empty.
   std::vector<int> integers(std::string_view key, int low, int high);
+  std::vector<double> numbers(std::string_view key, double low, double high);
   std::vector<std::string> texts(std::string_view key);
   Table table(std::string_view key);
   std::vector<Table> tables(std::string_view key);

@@ -44,6 +44,13 @@ Title title_of(const wire::Description& description) {
         std::chrono::milliseconds(description.live_since_ms()));
   }
   title.retired = description.retired();
+  if (description.rate_streams() > 0) {
+    // The box's memory is divided by it.
+    constexpr double kLeastStreams = 0.01;
+    constexpr double kMostStreams = 100;
+    title.rate =
+        from_streams(std::clamp<double>(description.rate_streams(), kLeastStreams, kMostStreams));
+  }
   for (const wire::Description::Audio& track : description.audio_traits()) {
     title.audio_traits.push_back(AudioTraits::read(track));
   }

@@ -28,7 +28,7 @@ struct Options {
   std::string token;                  // the subscriber's, as `kvod token` prints it
   std::vector<Address> access_nodes;  // the home node first; it tells the box of the rest
   std::uint64_t seed = 0;             // names its sessions, so it must differ after a reboot
-  Seconds buffer = 44;                // all the film that it may hold
+  Seconds buffer = 44;                // all the film that it may hold, in seconds of one stream
   Seconds save_every = 10;
   Seconds patience = 15;     // for an opening, which is then refused
   bool keep_bytes = true;    // otherwise a block's bytes are dropped once they have been inspected
@@ -51,6 +51,7 @@ struct Options {
   bool takes_no_newcomer = false;
   // All the time for which the owner's clock has stood still. Null if it never does.
   std::function<Duration()> time_asleep = time_suspended;
+  std::optional<Rate> line;  // what its line carries, if that is more than the usual 8 streams
 };
 
 // How a viewing goes on in a new session, in this box or in another with the same screen's token.

@@ -2,6 +2,7 @@
 
 #include "base/core/footprint.h"
 #include "film/media/seal.h"
+#include "service/sharing/streams.h"
 
 namespace kvod::box {
 namespace {
@@ -26,6 +27,11 @@ constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 6> kStops{
      {wire::GRANT_ENDED, CloseReason::kGrantEnded},
      {wire::NOT_ALLOWED, CloseReason::kNotAllowed}}};
 
+// How long a stretch of the title the box can hold.
+Seconds memory_for(const Title& title, const Options& options) {
+  return from_stream_seconds(options.buffer) / title.rate;
+}
+
 wire::Mode mode_of(Phase phase) {
   if (phase == Phase::kPlaying) return wire::PLAY;
   return phase == Phase::kScanning || phase == Phase::kRewound || phase == Phase::kCaughtUp
@@ -44,7 +50,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       id_(setup.id),
       title_(std::move(setup.title)),
       node_(hub.nodes().front()),
-      buffer_(title_.timeline, options.buffer),
+      buffer_(title_.timeline, memory_for(title_, options)),
       intake_(title_, buffer_, options.opens_blocks),
       playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
       keeper_(title_.timeline, options.owner_names_place, setup.opening),
@@ -471,7 +477,10 @@ wire::Want Playback::make_want() const {
   *want.mutable_line() = line_;
   // Another box may be reading its groups for it, and it borrows only within its window.
   want.set_no_prefetch(options_.borrows);
-  want.set_memory_s(static_cast<float>(options_.buffer));
+  want.set_memory_s(static_cast<float>(memory_for(title_, options_)));
+  if (options_.line > sharing::kUsualLine) {
+    want.set_line_streams(static_cast<float>(to_streams(*options_.line)));
+  }
   if (playout_.stalls() + playout_.gap_frames() + breaker_.trips() > 0) {
     *want.mutable_harm() = harm();
     *want.mutable_harm_counted() = harm_counted_;
@@ -538,7 +547,7 @@ Counters Playback::counters() const {
   counters.malformed += intake_.counters().malformed;
   counters.mended = intake_.counters().mended;
   counters.fenced = saver_.fenced();
-  counters.buffer_peak = buffer_.peak();
+  counters.buffer_peak = to_stream_seconds(bytes_in(buffer_.peak(), title_.rate));
   return counters;
 }
 

@@ -1,6 +1,7 @@
 #include "film/media/generated.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/core/error.h"
 #include "base/core/random.h"
@@ -21,8 +22,28 @@ constexpr int kMostFps = 1000;
 constexpr Seconds kLongest = 7 * 24 * 3600;
 
 // The payload of the play track up to a block. Rounding here, not for each block, keeps it exact.
-std::size_t bytes_before(const CatalogSpec& spec, std::int64_t block) {
-  return block * kFramesPerBlock * spec.bitrate_kbps * (1000 / 8) / spec.fps;
+std::size_t bytes_before(const CatalogSpec& spec, Rate rate, std::int64_t block) {
+  const std::int64_t per_second = std::llround(bytes_per_s(spec.bitrate_kbps) * to_streams(rate));
+  return block * kFramesPerBlock * per_second / spec.fps;
+}
+
+// Blocks grow until the film is ahead of its rate by all that it may borrow, and later shrink until
+// that is repaid. No film that fits the rate leaves less slack.
+constexpr double kBusyBlock = 1.45;
+constexpr double kQuietBlock = 0.4;
+std::size_t borrowed_before(const CatalogSpec& spec, const Title& title, std::int64_t block) {
+  constexpr std::uint64_t kRepaidBy = 18;
+  constexpr std::uint64_t kPeriod = 23;
+  const auto place = static_cast<double>((raw(title.id) % kPeriod + block) % kPeriod);
+  const double blocks = std::min((kBusyBlock - 1) * place, (1 - kQuietBlock) * (kRepaidBy - place));
+  const Seconds ahead = std::clamp(blocks * title.timeline.block_length(), 0.0, spec.borrow);
+  return std::llround(ahead * bytes_per_s(spec.bitrate_kbps) * to_streams(title.rate));
+}
+
+// Leases count in thousandths of a stream, so a title of any other rate would not be paid for.
+Rate rate_of_rank(const CatalogSpec& spec, std::size_t rank) {
+  if (spec.rates.empty()) return kOneStream;
+  return from_streams(std::round(spec.rates[(rank - 1) % spec.rates.size()] * 1000) / 1000);
 }
 
 void validate(const CatalogSpec& spec) {
@@ -36,11 +57,15 @@ void validate(const CatalogSpec& spec) {
   if (!in_range || spec.shortest > spec.longest) {
     throw UsageError("catalog.length_s must be a rising range above 0 and up to {}", kLongest);
   }
-  const std::size_t least = Frames::table_bytes(kFramesPerBlock) + kShares * kLeastFrameBytes;
-  if (spec.bitrate_kbps < 1 || bytes_before(spec, 1) < least ||
-      bytes_before(spec, 1) >= kMaxPlaintextBytes) {
-    throw UsageError("catalog.bitrate_kbps must make {} frames from {} to {} bytes",
-                     kFramesPerBlock, least, kMaxPlaintextBytes);
+  const double least = Frames::table_bytes(kFramesPerBlock) + kShares * kLeastFrameBytes;
+  for (std::size_t rank = 1; rank <= std::max<std::size_t>(1, spec.rates.size()); ++rank) {
+    const auto bytes = static_cast<double>(bytes_before(spec, rate_of_rank(spec, rank), 1));
+    const double smallest = spec.borrow > 0 ? kQuietBlock * bytes - 2 : bytes;
+    const double largest = spec.borrow > 0 ? kBusyBlock * bytes + 2 : bytes;
+    if (spec.bitrate_kbps >= 1 && smallest >= least && largest < kMaxPlaintextBytes) continue;
+    throw UsageError("catalog.bitrate_kbps{} must make {} frames from {} to {} bytes",
+                     spec.rates.empty() ? "" : " times each of catalog.rates", kFramesPerBlock,
+                     least, kMaxPlaintextBytes);
   }
 }
 
@@ -53,6 +78,7 @@ Title make_title(const CatalogSpec& spec, int rank) {
       std::max<FrameIndex>(1, std::llround(random.between(spec.shortest, spec.longest) * spec.fps));
   for (std::uint8_t& byte : title.key) byte = random.next();
   title.film_id = title.name;
+  title.rate = rate_of_rank(spec, rank);
   if (rank <= std::ssize(spec.copies)) title.copies = spec.copies[rank - 1];
   if (spec.live_since.contains(rank)) title.timeline.extent.live_since = spec.live_since.at(rank);
   return title;
@@ -82,7 +108,7 @@ wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
       name.track == wire::Track::kScan ? 1 : kFramesPerBlock, title->timeline.extent.end - first);
 
   std::array<std::size_t, kFramesPerBlock> sizes{};
-  for (FrameIndex i = 0; i < count; ++i) sizes[i] = frame_bytes(first + i);
+  for (FrameIndex i = 0; i < count; ++i) sizes[i] = frame_bytes(*title, first + i);
   const auto frames = std::span(sizes).first(count);
   Sealer sealer(title->key, name, Frames::plaintext_bytes(frames));
   alignas(Pattern::kLineBytes) std::array<std::uint8_t, kPieceBytes> piece;
@@ -102,13 +128,16 @@ wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
 bool GeneratedCatalog::verify_frame(TitleId title, FrameIndex frame, ByteView bytes) const {
   const Title* found = find(title);
   return found != nullptr && frame >= 0 && frame < found->timeline.extent.end &&
-         bytes.size() == frame_bytes(frame) && Pattern(title, frame).matches(bytes);
+         bytes.size() == frame_bytes(*found, frame) && Pattern(title, frame).matches(bytes);
 }
 
-std::size_t GeneratedCatalog::frame_bytes(FrameIndex frame) const {
+std::size_t GeneratedCatalog::frame_bytes(const Title& title, FrameIndex frame) const {
   const std::int64_t block = frame / kFramesPerBlock;
-  const std::size_t bytes = bytes_before(spec_, block + 1) - bytes_before(spec_, block) -
-                            Frames::table_bytes(kFramesPerBlock);
+  const auto before = [&](std::int64_t index) {
+    return bytes_before(spec_, title.rate, index) + borrowed_before(spec_, title, index);
+  };
+  const std::size_t bytes =
+      before(block + 1) - before(block) - Frames::table_bytes(kFramesPerBlock);
   const std::size_t share = bytes / kShares;
   const std::size_t place = frame % kFramesPerBlock;
   if (place == 0) return kKeyFrameShares * share;

@@ -18,6 +18,12 @@ struct CatalogSpec {
   std::uint64_t seed = 1;
   std::vector<int> copies;         // of the first titles, by rank
   std::map<int, Date> live_since;  // by rank, for programmes that are being recorded
+  std::vector<double> rates;       // in streams, dealt to the ranks in turn; none: one stream each
+  Seconds borrow = 0;  // how far busy scenes run ahead of a title's rate, until quiet ones repay it
+
+  static constexpr Seconds kMostBorrowed = 2;
+  static constexpr double kLeastRate = 0.01;
+  static constexpr double kMostRate = 3;  // so that every title plays and starts on the usual line
 };
 
 // Films that are made as they are read. Every process that has the same spec has the same films,
@@ -32,14 +38,14 @@ class GeneratedCatalog {
   const Title* find(TitleId id) const;
 
   // Sealed and ready for the wire, or null if there is no such block. The payload of the play
-  // track, frame tables included, is exactly the bit rate.
+  // track, frame tables included, comes to exactly the title's rate.
   wire::BlockRef make_block(wire::BlockName name) const;
 
   // Whether `bytes` are that frame of that title, whole. A scan picture is its block's first frame.
   bool verify_frame(TitleId title, FrameIndex frame, ByteView bytes) const;
 
  private:
-  std::size_t frame_bytes(FrameIndex frame) const;
+  std::size_t frame_bytes(const Title& title, FrameIndex frame) const;
 
   CatalogSpec spec_;
   std::vector<Title> titles_;

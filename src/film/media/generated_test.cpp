@@ -38,6 +38,43 @@ TEST(Generated, PayloadIsTheBitRateAndEveryFrameVerifies) {
   }
 }
 
+TEST(Generated, RatesAreDealtInTurnAndEachTitleSendsItsOwn) {
+  const GeneratedCatalog catalog(
+      {.titles = 4, .shortest = 12, .longest = 12, .bitrate_kbps = 100, .rates = {1, 0.35, 2.7}});
+  const std::array<std::size_t, 4> kbps{100, 35, 270, 100};
+  for (std::size_t rank = 0; rank < kbps.size(); ++rank) {
+    const Title& title = catalog.titles()[rank];
+    std::size_t bytes = 0;
+    for (BlockIndex index = 0; index < title.timeline.blocks(); ++index) {
+      const Bytes plaintext = opened(catalog, title, wire::Track::kPlay, index);
+      bytes += plaintext.size();
+      EXPECT_TRUE(catalog.verify_frame(title.id, 12 * index, Frames::parse(plaintext).value()[0]));
+    }
+    EXPECT_EQ(bytes * 8, kbps[rank] * 1000 * 12);
+    EXPECT_DOUBLE_EQ(to_streams(title.rate) * 100, kbps[rank]);
+  }
+  EXPECT_THROW(GeneratedCatalog({.bitrate_kbps = 24, .rates = {1, 0.01}}), UsageError);
+}
+
+TEST(Generated, BusyScenesBorrowWhatTheyMayAndNoMore) {
+  const GeneratedCatalog catalog({.titles = 1,
+                                  .shortest = 48,
+                                  .longest = 48,
+                                  .bitrate_kbps = 200,
+                                  .rates = {0.5},
+                                  .borrow = 1});
+  const Title& title = catalog.titles()[0];
+  Seconds behind = 0;
+  Seconds most = 0;
+  for (BlockIndex index = 0; index < title.timeline.blocks(); ++index) {
+    const auto bytes =
+        static_cast<double>(opened(catalog, title, wire::Track::kPlay, index).size());
+    behind = std::max(0.0, behind + bytes / bytes_per_s(100) - title.timeline.block_length());
+    most = std::max(most, behind);
+  }
+  EXPECT_NEAR(most, 1, 0.001);
+}
+
 TEST(Generated, AScanBlockIsTheKeyFrameAndAnyChangedByteShows) {
   const GeneratedCatalog catalog({.titles = 1, .bitrate_kbps = 60});
   const Title& title = catalog.titles()[0];

@@ -109,7 +109,7 @@ std::vector<Baseline> caches_for(const Audience& audience, const Demand& demand)
 
 std::vector<Baseline> with_scans(std::vector<Baseline> baselines, const Demand& demand) {
   Series scans;
-  for (const Play& scan : demand.scans) scans.add_level(scan.from, scan.until);
+  for (const Play& scan : demand.scans) scans.add_level(scan.from, scan.until, scan.streams);
   for (Baseline& baseline : baselines) baseline.server_streams.merge(scans);
   return baselines;
 }
@@ -128,7 +128,7 @@ std::vector<Baseline> compute_baselines(const Audience& audience) {
   const Sampled sampled =
       on_threads([&](int thread) { return sample_instants(audience, demand, thread); });
   Series unshared;
-  for (const Play& play : demand.plays) unshared.add_level(play.from, play.until);
+  for (const Play& play : demand.plays) unshared.add_level(play.from, play.until, play.streams);
 
   const auto* const best =
       std::ranges::min_element(sampled.textbook, {}, [&](const Series& streams) {

@@ -81,6 +81,19 @@ TEST(Baselines, AFixedCacheKeepsWhatIsLikeliestAndNotWhatHappensToBePlayed) {
   EXPECT_EQ(fixed_cache(audience, demand, 10.0 * (last + 1)).mean(0, 10), 0);
 }
 
+TEST(Baselines, AtHalfTheRateAllTakeHalfTheStreamsInHalfTheMemory) {
+  const std::vector<Baseline> whole =
+      compute_baselines(make_audience({"cluster.synch_buffer_s=3000", "cluster.box_buffer_s=4"}));
+  const std::vector<Baseline> half = compute_baselines(make_audience(
+      {"cluster.synch_buffer_s=1500", "cluster.box_buffer_s=4", "catalog.rates=[0.5]"}));
+  for (std::size_t design = 0; design < whole.size(); ++design) {
+    const double expected = whole[design].server_streams.mean(180, 300) / 2;
+    // The sizes of piece and interval that are tried follow from the memory.
+    EXPECT_NEAR(half[design].server_streams.mean(180, 300), expected, 0.03 * expected)
+        << whole[design].key;
+  }
+}
+
 TEST(Baselines, RankAsTheyShouldOnAWholeAudience) {
   std::map<std::string, double> mean;
   for (const Baseline& baseline : compute_baselines(make_audience({}))) {

@@ -18,30 +18,32 @@ class SteppedCache {
     while (oldest_ < last_used_in_.size() && held_ - last_used_in_[oldest_] / 2 > capacity_) {
       held_ -= last_used_in_[oldest_++];
     }
-    if (static_cast<double>(steps_.size()) > 3 * held_) {
+    if (steps_.size() > 3 * after_sweep_) {
       absl::erase_if(steps_, [&](const auto& entry) { return entry.second < oldest_; });
+      after_sweep_ = steps_.size();
     }
     last_used_in_.push_back(0);
   }
 
-  // Whether it was a hit.
-  bool use(std::uint64_t piece) {
+  // Whether it was a hit. `size` is in pieces of one stream, and the same at each use.
+  bool use(std::uint64_t piece, double size) {
     const auto step = static_cast<std::uint32_t>(last_used_in_.size() - 1);
     const auto [entry, added] = steps_.try_emplace(piece, step);
     const bool hit = !added && entry->second >= oldest_;
     if (hit) {
-      --last_used_in_[entry->second];
+      last_used_in_[entry->second] -= size;
     } else {
-      ++held_;
+      held_ += size;
     }
     entry->second = step;
-    ++last_used_in_[step];
+    last_used_in_[step] += size;
     return hit;
   }
 
  private:
   double capacity_;
   double held_ = 0;
+  std::size_t after_sweep_ = 0;
   std::uint32_t oldest_ = 0;                                 // the first step not yet evicted
   std::vector<double> last_used_in_;                         // how many pieces, by step
   absl::flat_hash_map<std::uint64_t, std::uint32_t> steps_;  // each piece's last, evicted or not
@@ -62,7 +64,7 @@ Series misses_of(SteppedCache& cache, std::span<const Play> plays, Seconds piece
     double missed = 0;
     for (const Play& play : playing) {
       const auto index = static_cast<std::uint32_t>(std::max(0.0, play.phase + now) / piece);
-      missed += cache.use(std::uint64_t{play.title} << 32 | index) ? 0 : 1;
+      missed += cache.use(std::uint64_t{play.title} << 32 | index, play.streams) ? 0 : play.streams;
     }
     misses.add_level(step * piece, (step + 1) * piece, missed);
   }
@@ -79,21 +81,23 @@ Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Sec
 }
 
 double interval_caching(std::span<const Play> playing, const ClusterSpec& cluster) {
-  std::vector<std::vector<Seconds>> intervals(cluster.access_nodes);
+  std::vector<std::vector<std::pair<Seconds, double>>> intervals(cluster.access_nodes);
   std::vector<const Play*> ahead(cluster.access_nodes);
+  double streams = 0;
   for (const Play& play : playing) {
+    streams += play.streams;
     const Play* leader = std::exchange(ahead[play.node], &play);
     if (leader != nullptr && leader->title == play.title) {
-      intervals[play.node].push_back(leader->phase - play.phase);
+      intervals[play.node].emplace_back(leader->phase - play.phase, play.streams);
     }
   }
-  auto streams = static_cast<double>(playing.size());
-  for (std::vector<Seconds>& at_node : intervals) {
+  // Both an interval's size and the stream that it saves go with its title's rate.
+  for (auto& at_node : intervals) {
     std::ranges::sort(at_node);
     Seconds room = cluster.synch_buffer;
-    for (const Seconds interval : at_node) {
-      room -= interval;
-      if (room >= 0) --streams;
+    for (const auto& [interval, rate] : at_node) {
+      room -= interval * rate;
+      if (room >= 0) streams -= rate;
     }
   }
   return streams;

@@ -48,7 +48,8 @@ class Walk {
       (speed_ == 1 ? demand_.plays : demand_.scans)
           .push_back({now_, t, position_ - now_, visit.title,
                       static_cast<std::uint32_t>(visit.home),
-                      static_cast<std::uint32_t>(seat_.group())});
+                      static_cast<std::uint32_t>(seat_.group()),
+                      static_cast<float>(to_streams(audience_.catalog()[visit.title].rate))});
     }
     position_ = std::clamp(position_ + speed_ * (t - now_), 0.0, length());
     now_ = t;

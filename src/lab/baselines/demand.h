@@ -15,6 +15,7 @@ struct Play {
   std::uint32_t title = 0;
   std::uint32_t node = 0;
   std::uint32_t audience = 0;
+  float streams = 1;  // its title's rate
 };
 
 // What an audience asks for if every wish is met at once.

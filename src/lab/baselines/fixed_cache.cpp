@@ -42,7 +42,7 @@ class Chooser {
     std::ranges::sort(pieces);
     std::vector<BlockSet> held(audience_.catalog().size());
     for (const auto& [worth, title, index] : pieces) {
-      memory -= length_of(title, index);
+      memory -= length_of(title, index) * to_streams(audience_.catalog()[title].rate);
       if (memory < 0) break;
       held[title].insert(index);
     }
@@ -110,7 +110,7 @@ Series fixed_cache(const Audience& audience, const Demand& demand, Seconds memor
         for (const BlockRange absent : BlockSet({0, kLastBlock}) - held[play.title]) {
           const Seconds from = std::max(play.from, absent.from * chooser.piece() - play.phase);
           const Seconds until = std::min(play.until, absent.until * chooser.piece() - play.phase);
-          if (from < until) misses.add_level(from, until);
+          if (from < until) misses.add_level(from, until, play.streams);
         }
       }
     }

@@ -18,13 +18,16 @@ struct Cost {
 };
 
 // Cuts one title's viewers, foremost first, into the groups of least cost, by dynamic programming.
+// The title's rate scales its streams and its memory alike.
 class Cutter {
  public:
   Cutter(int nodes, Seconds box_memory, Seconds worth)
-      : box_memory_(box_memory), worth_(worth), seen_for_(nodes) {}
+      : box_bytes_(box_memory), worth_(worth), seen_for_(nodes) {}
 
   Cost cheapest(std::span<const Play> viewers) {
+    const double rate = viewers.front().streams;
     viewers_ = viewers;
+    box_memory_ = box_bytes_ / rate;
     best_.assign(1, {});
     heads_.clear();
     nodes_.clear();
@@ -36,7 +39,7 @@ class Cutter {
       while (heads_.size() <= last) add_head();
       best_.push_back(best_ending_at(last));
     }
-    return best_.back();
+    return {best_.back().total * rate, best_.back().streams * rate};
   }
 
  private:
@@ -73,7 +76,8 @@ class Cutter {
     return best;
   }
 
-  Seconds box_memory_;
+  Seconds box_bytes_;       // in seconds of one stream
+  Seconds box_memory_ = 0;  // in seconds of the title
   Seconds worth_;
   std::span<const Play> viewers_;
   std::vector<Cost> best_;            // for the first n viewers

@@ -20,15 +20,16 @@ double textbook_split_and_merge(std::span<const Play> playing, Seconds now, Seco
     const std::size_t batch =
         std::ranges::find_if(playing, [&](const Play& play) { return stream_of(play) != stream; }) -
         playing.begin();
+    const double rate = playing.front().streams;
     bool ridden = false;
     for (const Play& play : playing.first(batch)) {
       const Seconds offset = phase - play.phase;
-      const bool merges = batch > 1 && offset <= room[play.node];
-      if (merges) room[play.node] -= offset;
-      if (!merges || now < play.from + offset) ++streams;  // private for good, or its patch
+      const bool merges = batch > 1 && offset * rate <= room[play.node];
+      if (merges) room[play.node] -= offset * rate;
+      if (!merges || now < play.from + offset) streams += rate;  // private for good, or its patch
       ridden = ridden || merges;
     }
-    if (ridden && phase + now < audience.catalog()[title].timeline.length()) ++streams;
+    if (ridden && phase + now < audience.catalog()[title].timeline.length()) streams += rate;
     playing = playing.subspan(batch);
   }
   return streams;

@@ -17,9 +17,10 @@ struct Companies {
 
 }  // namespace
 
-Stay stay_of(Seconds from, Seconds until, int node, bool hears_groups, bool may_return) {
+Stay stay_of(Seconds from, Seconds until, int node, Rate rate, bool hears_groups, bool may_return) {
   constexpr Seconds kMayComeBack = 200;
-  return {from, until + (may_return ? kMayComeBack : 0), node, kRepair + (hears_groups ? 1 : 2)};
+  return {from, until + (may_return ? kMayComeBack : 0), node,
+          to_streams(rate) * (kRepair + (hears_groups ? 1 : 2))};
 }
 
 int size_of_hub(const ClusterSpec& cluster, int hub) {
@@ -46,12 +47,13 @@ SharedDemand shared_demand(const std::vector<Stint>& stints, const ClusterSpec& 
   std::vector<double> shares(stints.size(), 1);
   for (const auto& [t, change, at] : changes) {
     const Stint& stint = stints[at];
+    const double rate = to_streams(stint.rate);
     const bool plays = stint.kind == Stint::Kind::kPlay;
     // A box with no room to share may be one that hears no groups, which counts twice.
     const double own = stint.reach == 0 ? 2 : plays ? 0 : shares[at];
-    if (change > 0) demand.on_plant.push_back({t, stint.until, stint.node, kRepair + own});
+    if (change > 0) demand.on_plant.push_back({t, stint.until, stint.node, rate * (kRepair + own)});
     if (stint.kind == Stint::Kind::kPause) {
-      demand.paused.push_back({t, stint.until, stint.node, shares[at]});
+      demand.paused.push_back({t, stint.until, stint.node, rate * shares[at]});
     }
     if (!plays) continue;
 
@@ -59,7 +61,7 @@ SharedDemand shared_demand(const std::vector<Stint>& stints, const ClusterSpec& 
     const auto second = static_cast<std::int64_t>(std::floor(stint.phase));
     const int size = title.sizes[second] + std::max(change, 0);
     if (size <= size_of_hub(cluster, cluster.hub_of(stint.node))) {
-      demand.on_plant.push_back({t, kForGood, stint.node, 1.0 * change});
+      demand.on_plant.push_back({t, kForGood, stint.node, rate * change});
     }
     // A viewer's stints follow each other.
     if (change < 0 && at + 1 < stints.size() && stints[at + 1].kind == Stint::Kind::kPause &&

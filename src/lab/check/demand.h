@@ -6,7 +6,7 @@
 namespace kvod::lab {
 
 // A session's claim on its hub, if it shared nothing. It outlasts a session whose box `may_return`.
-Stay stay_of(Seconds from, Seconds until, int node, bool hears_groups, bool may_return);
+Stay stay_of(Seconds from, Seconds until, int node, Rate rate, bool hears_groups, bool may_return);
 
 // Claims that allow for those who sit together.
 struct SharedDemand {

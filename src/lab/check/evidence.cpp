@@ -18,7 +18,7 @@ void append(std::vector<Item>& to, const std::vector<Item>& from) {
   to.insert(to.end(), from.begin(), from.end());
 }
 
-void note_load(const Session& session, bool newcomer, Evidence& evidence) {
+void note_load(const Session& session, Rate rate, bool newcomer, Evidence& evidence) {
   if (newcomer && session.admitted) {
     evidence.newcomers.push_back(
         {session.admitted_at(), session.viewer, session.admitted->node, session.open.title});
@@ -27,7 +27,7 @@ void note_load(const Session& session, bool newcomer, Evidence& evidence) {
     // A history does not say whether the node heard a goodbye, and it keeps room for a box that
     // may come back.
     evidence.stays.push_back(stay_of(session.admitted_at(), session.ended_at,
-                                     session.admitted->node, session.open.multicast,
+                                     session.admitted->node, rate, session.open.multicast,
                                      session.closed != Close::Reason::kEnd));
   }
   for (const Residence& residence : session.residences) {
@@ -35,7 +35,8 @@ void note_load(const Session& session, bool newcomer, Evidence& evidence) {
   }
   for (const Stretch& stretch : session.stretches) {
     if (stretch.mode == Stretch::Mode::kScan) {
-      evidence.standstills.push_back({.from = stretch.from, .until = stretch.until, .streams = 1});
+      evidence.standstills.push_back(
+          {.from = stretch.from, .until = stretch.until, .streams = to_streams(rate)});
     }
     for (const Line& line : stretch.picture) {
       if (const auto* run = std::get_if<Frames>(&line.event)) {
@@ -61,9 +62,9 @@ void examine_viewer(std::span<const Session> sessions, const std::optional<Facts
     check_durability(session, earlier, findings);
     check_resume(session, findings);
     if (facts) check_budget(session, *facts, findings);
-    if (facts) append(evidence.stints, stints_of(session, facts->cluster));
-    note_load(session, earlier.empty() || earlier.back().closed != Close::Reason::kReboot,
-              evidence);
+    if (facts) append(evidence.stints, stints_of(session, *facts));
+    note_load(session, facts ? facts->rate_of(session.open.title) : kOneStream,
+              earlier.empty() || earlier.back().closed != Close::Reason::kReboot, evidence);
   }
 }
 

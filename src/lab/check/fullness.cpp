@@ -35,6 +35,7 @@ std::vector<double> streams_by_second(const std::vector<Stay>& stays, Seconds du
 Fullness::Fullness(const Evidence& evidence, const history::Facts& facts,
                    std::span<const history::Outage> outages)
     : evidence_(evidence), facts_(facts), outages_(outages) {
+  for (const auto& [title, rate] : facts.rates) largest_ = std::max(largest_, rate);
   SharedDemand demand = shared_demand(evidence.stints, facts.cluster);
   demand.paused.insert(demand.paused.end(), evidence.standstills.begin(),
                        evidence.standstills.end());
@@ -94,8 +95,8 @@ double Fullness::of_servers(int second, double if_restarted,
     if (is_failing({Role::kServer, server}, second)) continue;
     const Reading* reading = evidence_.reading({Role::kServer, server}, second);
     if (reading == nullptr) return kUnknown;
-    // What is left on each may be less than a whole stream.
-    sent += reading->sent + standing_[second] / facts_.cluster.servers + 1;
+    // What is left on each may be less than the largest title takes.
+    sent += reading->sent + standing_[second] / facts_.cluster.servers + largest_;
     ++working;
   }
   if (working == 0) return kUnknown;

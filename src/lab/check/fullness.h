@@ -33,6 +33,7 @@ class Fullness {
   std::span<const history::Outage> outages_;
   std::map<int, std::vector<double>> alone_;   // the streams of a hub's viewers, by second
   std::map<int, std::vector<double>> shared_;  // those of a node's, if the history says
+  double largest_ = 1;                         // the streams of the largest title
   std::vector<double> standing_;               // the servers' streams for viewers who pause or scan
 };
 

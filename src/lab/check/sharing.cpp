@@ -19,11 +19,11 @@ constexpr Seconds kTimeToRegroup = 30;  // after a fault
 constexpr Seconds kTogether = 2;
 constexpr Seconds kBoxKeepsForItself = 4;
 
-// What is allowed, in streams.
+// What is allowed, in multiples of a title's rate.
 constexpr double kForACompany = 2;
 constexpr double kForTheUnsteady = 4;
 constexpr double kMargin = 1.25;  // some stretches of film are heavier than others
-constexpr double kToSpare = 2;
+constexpr double kToSpare = 2;    // streams
 
 // Ends a viewer's last stint, and begins the next as a copy of it.
 Stint& split(std::vector<Stint>& stints, Seconds t) {
@@ -57,7 +57,7 @@ double allowance(const std::vector<const Stint*>& stints, Seconds window, bool o
   std::vector<const Stint*> settled;
   for (const Stint* stint : stints) {
     if (stint->kind == Stint::Kind::kUnsteady || stint->from + kTimeToMerge > window) {
-      streams += kForTheUnsteady;
+      streams += kForTheUnsteady * to_streams(stint->rate);
     } else if (stint->kind == Stint::Kind::kPlay) {
       settled.push_back(stint);
     }
@@ -69,7 +69,7 @@ double allowance(const std::vector<const Stint*>& stints, Seconds window, bool o
   for (const Stint* stint : settled) {
     const Seconds reach = on_plant ? stint->reach : kTogether;
     if (reach == 0) {
-      ++streams;
+      streams += to_streams(stint->rate);
       continue;
     }
     if (leader == nullptr || leader->title != stint->title ||
@@ -77,7 +77,7 @@ double allowance(const std::vector<const Stint*>& stints, Seconds window, bool o
       leader = stint;
       company = 0;
     }
-    if (++company <= kForACompany) ++streams;
+    if (++company <= kForACompany) streams += to_streams(stint->rate);
   }
   return kMargin * streams + kToSpare;
 }
@@ -120,15 +120,19 @@ double filled_in_vain(const Evidence& evidence, int window) {
 
 }  // namespace
 
-std::vector<Stint> stints_of(const Session& session, const ClusterSpec& cluster) {
+std::vector<Stint> stints_of(const Session& session, const Facts& facts) {
   if (!session.admitted) return {};
+  const ClusterSpec& cluster = facts.cluster;
+  const Rate rate = facts.rate_of(session.open.title);
   const Seconds memory =
       session.box ? session.box->memory.value_or(cluster.box_buffer) : cluster.box_buffer;
-  const Seconds reach = std::clamp((memory - kBoxKeepsForItself) / 2, 0.0, kTogether);
+  const Seconds reach =
+      std::clamp((from_stream_seconds(memory) / rate - kBoxKeepsForItself) / 2, 0.0, kTogether);
   std::vector<Stint> whole{{.from = session.admitted_at(),
                             .until = session.ended_at,
                             .title = session.open.title,
-                            .reach = session.open.multicast ? reach : 0}};
+                            .reach = session.open.multicast ? reach : 0,
+                            .rate = rate}};
   for (const Stretch& stretch : session.stretches) add_stretch(session, stretch, whole);
 
   std::vector<Stint> stints;

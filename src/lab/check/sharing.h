@@ -22,11 +22,12 @@ struct Stint {
   Seconds until = 0;
   int node = 0;
   std::string title;
-  Seconds phase = 0;  // the film's position less the clock
-  Seconds reach = 0;  // how far behind another it may be and still be together on the plant
+  Seconds phase = 0;       // the film's position less the clock
+  Seconds reach = 0;       // how far behind another it may be and still be together on the plant
+  Rate rate = kOneStream;  // of the title
 };
 
-std::vector<Stint> stints_of(const history::Session& session, const ClusterSpec& cluster);
+std::vector<Stint> stints_of(const history::Session& session, const history::Facts& facts);
 
 struct Evidence;
 void check_sharing(const Evidence& evidence, const history::Facts& facts, Verdict& verdict);

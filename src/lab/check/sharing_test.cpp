@@ -34,6 +34,18 @@ TEST_F(Sharing, CatchesViewersWhoSitTogetherAndStayApartAtEitherHop) {
   }
 }
 
+TEST_F(Sharing, AllowsEachViewerItsTitlesRate) {
+  seat(250);
+  const std::string title = std::get<Open>(recording.viewers.begin()->second[0].event).title;
+  for (const Role role : {Role::kServer, Role::kAccess}) {
+    facts->rates[title] = 0.25;
+    EXPECT_EQ(broken_by({role, 0}, 7.5), "");
+    EXPECT_EQ(broken_by({role, 0}, 30), "sharing");
+    facts->rates[title] = 2;
+    EXPECT_EQ(broken_by({role, 0}, 60), "");
+  }
+}
+
 TEST_F(Sharing, LeavesOutFilmForKeepingOnlyAsFarAsNodesHaveKeptIt) {
   seat(1);
   ASSERT_EQ(broken_by({Role::kServer, 0}, 30), "sharing");

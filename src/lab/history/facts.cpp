@@ -12,7 +12,7 @@ namespace kvod::lab::history {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Facts, scenario, mode, seed, duration, measure_from,
                                                 bitrate_kbps, seats, cluster, holders,
-                                                has_other_viewers)
+                                                has_other_viewers, rates)
 
 Facts facts_of(const Scenario& scenario, std::string mode, const Directory& directory) {
   Facts facts{.scenario = scenario.name,
@@ -28,6 +28,7 @@ Facts facts_of(const Scenario& scenario, std::string mode, const Directory& dire
   std::map<ServerId, int> numbers;
   for (const auto& [id, address] : directory.servers) numbers.emplace(id, numbers.size());
   for (const auto& [id, title] : directory.titles()) {
+    if (title.rate != kOneStream) facts.rates[title.name] = to_streams(title.rate);
     for (const ServerId server : directory.holders(id)) {
       facts.holders[title.name].push_back(numbers.at(server));
     }

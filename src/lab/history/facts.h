@@ -23,6 +23,12 @@ struct Facts {
   ClusterSpec cluster;
   std::map<std::string, std::vector<int>> holders;  // by title: N of each "server:N" that has it
   bool has_other_viewers = false;  // the cluster may be serving some who are not in the history
+  std::map<std::string, double> rates;  // in streams, of the titles that do not take exactly one
+
+  Rate rate_of(const std::string& title) const {
+    const auto found = rates.find(title);
+    return found == rates.end() ? kOneStream : from_streams(found->second);
+  }
 };
 
 // "server:N" is the N-th of the directory's servers.

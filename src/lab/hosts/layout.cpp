@@ -72,14 +72,15 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
   const std::filesystem::path root = std::filesystem::absolute(folder).lexically_normal();
   const ClusterSpec& spec = scenario.cluster;
   const media::CatalogSpec& films = scenario.catalog;
-  cluster::Cluster cluster{.file = root / "cluster.toml",
-                           .keys = root / "keys.toml",
-                           .budgets = {static_cast<double>(films.bitrate_kbps), spec.server_streams,
-                                       spec.access_streams, spec.synch_buffer, spec.box_buffer},
-                           .generated = {films.seed, static_cast<std::uint32_t>(films.titles),
-                                         films.shortest, films.longest, films.fps, films.copies},
-                           .emulation = cluster::Emulation{scenario.seed, scenario.network.core,
-                                                           scenario.network.plant}};
+  cluster::Cluster cluster{
+      .file = root / "cluster.toml",
+      .keys = root / "keys.toml",
+      .budgets = {static_cast<double>(films.bitrate_kbps), spec.server_streams, spec.access_streams,
+                  spec.synch_buffer, spec.box_buffer},
+      .generated = {films.seed, static_cast<std::uint32_t>(films.titles), films.shortest,
+                    films.longest, films.fps, films.copies, films.rates, films.borrow},
+      .emulation =
+          cluster::Emulation{scenario.seed, scenario.network.core, scenario.network.plant}};
 
   std::map<std::uint32_t, std::uint16_t> next_ports;  // by machine
   const auto deal = [&](cluster::Role role, const std::vector<std::uint32_t>& ips,

@@ -9,6 +9,7 @@ namespace kvod::line {
 // The queues of a box's line and of a node's link, in units of 1,024 bytes.
 inline constexpr double kLineQueueKb = 64;
 inline constexpr double kLeastLinkQueueKb = 256;
+inline constexpr double kUsualLineStreams = 8;
 
 // What an emulated line does to datagrams, in the words of a scenario's [network] table.
 struct Impairment {
@@ -23,6 +24,7 @@ struct Impairment {
   double leave_ms = 0;             // from leaving a group until it stops flowing
   double queue_kb = kLineQueueKb;  // what may wait for a box's line
   bool multicast = true;           // false: the receiver hears only unicast
+  double line_streams = kUsualLineStreams;  // what a box's line carries
 
   bool operator==(const Impairment&) const = default;
 };

@@ -24,8 +24,8 @@ Queue::Queue(double payload_per_s, Seconds longest_wait)
     : payload_per_s_(std::max(payload_per_s, 1.0)),
       longest_wait_(std::max(longest_wait, wire::kMaxDatagram / payload_per_s_) + kRounding) {}
 
-Queue Queue::of_box(double stream_bytes_per_s, double queue_kb) {
-  const double rate = std::max(8 * stream_bytes_per_s, kMegabit);
+Queue Queue::of_box(double stream_bytes_per_s, double queue_kb, double line_streams) {
+  const double rate = std::max(line_streams * stream_bytes_per_s, kMegabit);
   return {rate, payload_in(queue_kb) / rate};
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/core/footprint.h"
 #include "base/core/time.h"
+#include "lab/line/impairment.h"
 #include "protocol/wire/inlet.h"
 #include "protocol/wire/packet.h"
 
@@ -36,7 +37,8 @@ class Queue {
   Queue(double payload_per_s, Seconds longest_wait);
 
   // 8 streams, and at least 1 Mbit/s.
-  static Queue of_box(double stream_bytes_per_s, double queue_kb);
+  static Queue of_box(double stream_bytes_per_s, double queue_kb,
+                      double line_streams = kUsualLineStreams);
   // 1.15 times the budget, and 10 Mbit/s more.
   static Queue of_node(double budget_bytes_per_s);
 

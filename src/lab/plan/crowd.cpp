@@ -161,15 +161,18 @@ int Crowd::live_node(const Nodes& nodes, const Viewer& viewer, int but) {
 }
 
 Seconds Crowd::memory_of(const Viewer& viewer) const {
-  return audience_.scenario().box_buffer_of(viewer.seat.spec());
+  return from_stream_seconds(audience_.scenario().box_buffer_of(viewer.seat.spec())) /
+         title_of(viewer).rate;
 }
 
 sharing::Box Crowd::box_of(const Viewer& viewer, int node, Seconds now) const {
   const line::Impairment& line = viewer.seat.spec().plant;
   const int home = viewer.seat.visit().home;
   const double loss = line.loss + line.shared_loss;
-  const double packets = (now - viewer.known_since) * plant_.packets_per_s();
-  return {.buffer = from_stream_seconds(memory_of(viewer)),
+  const double packets =
+      (now - viewer.known_since) * plant_.packets_per_s() * to_streams(title_of(viewer).rate);
+  return {.buffer = bytes_in(memory_of(viewer), title_of(viewer).rate),
+          .line = from_streams(line.line_streams),
           .hears_groups = line.multicast,
           .home = node == home ? std::nullopt : std::optional(AccessId(home)),
           .repair_share = capacity::repair_share(packets * loss / (1 - loss), packets)};
@@ -229,12 +232,12 @@ void Crowd::end_session(Nodes& nodes, Viewer& viewer, Seconds now) {
   end_scan(nodes, viewer, now);
   if (!viewer.admitted) return;
   set_motion(viewer, {}, now);
-  docket_.watched(viewer.node, viewer.seat.spec().plant.multicast, viewer.admitted_at, now);
+  docket_.watched(party_of(viewer), viewer.seat.spec().plant.multicast, viewer.admitted_at, now);
 }
 
 void Crowd::set_motion(Viewer& viewer, const Motion& motion, Seconds now) {
   if (viewer.admitted && viewer.motion.mode != Mode::kPlay) {
-    docket_.stood_still(viewer.motion.since, now);
+    docket_.stood_still(title_of(viewer).rate, viewer.motion.since, now);
   }
   viewer.motion = motion;
   viewer.motion.since = now;

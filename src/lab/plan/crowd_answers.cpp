@@ -117,7 +117,9 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
   // A new box proves its address and looks its title up first.
   const Seconds greeting = viewer.opening ? round_trip() + round_trip() : 0;
   const Seconds block = title_of(viewer).timeline.block_length();
-  const auto from_server = [&](double share) {
+  const Rate rate = title_of(viewer).rate;
+  const auto from_server = [&](double share_of_block) {
+    const double share = share_of_block * to_streams(rate);
     return kReadTime + core_.block_time(random_, share) + plant_.block_time(random_, share);
   };
   if (viewer.motion.mode == Mode::kScan) {
@@ -129,16 +131,18 @@ Seconds Crowd::time_to_picture(Nodes& nodes, const Viewer& viewer, Seconds now) 
   // A node counts time in nanoseconds, so even an answer at once may bear a later time.
   constexpr Seconds kRounding = 1e-6;
   const bool asked_a_server = now > viewer.asked_at + kRounding;
-  Seconds queued = nodes.queue_burst({Role::kAccess, viewer.node}, sharing::kLead, now);
+  const Seconds lead = to_stream_seconds(bytes_in(sharing::kLead, rate));
+  Seconds queued = nodes.queue_burst({Role::kAccess, viewer.node}, lead, now);
   if (const auto feed = nodes.access(viewer.node).feed_of(id_of(viewer));
       asked_a_server && feed.server) {
     const NodeName server{Role::kServer, static_cast<int>(raw(*feed.server))};
-    queued = std::max(queued, nodes.queue_burst(server, sharing::kLead, now));
+    queued = std::max(queued, nodes.queue_burst(server, lead, now));
   }
   // However little is spare, a lease brings the first blocks at normal speed.
   queued = std::min(queued, 2 * block);
   // The picture starts once its block is whole, and the next is forecast to come in time.
-  const Seconds on_the_line = bytes_in(block, title_of(viewer).rate) / sharing::kUsualLine;
+  const Seconds on_the_line =
+      bytes_in(block, rate) / from_streams(viewer.seat.spec().plant.line_streams);
   const Seconds left = block - std::fmod(viewer.motion.position, block);
   const Seconds film =
       from_server(1) + on_the_line + std::max(0.0, on_the_line + kForecastMargin - left);

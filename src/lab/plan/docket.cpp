@@ -5,12 +5,13 @@
 
 namespace kvod::lab::plan {
 
-void Docket::watched(int node, bool hears_groups, Seconds from, Seconds until) {
-  evidence_.stays.push_back(stay_of(from, until, node, hears_groups, false));
+void Docket::watched(const Party& party, bool hears_groups, Seconds from, Seconds until) {
+  evidence_.stays.push_back(
+      stay_of(from, until, party.node, party.title.rate, hears_groups, false));
 }
 
-void Docket::stood_still(Seconds from, Seconds until) {
-  evidence_.standstills.push_back({.from = from, .until = until, .streams = 1});
+void Docket::stood_still(Rate rate, Seconds from, Seconds until) {
+  evidence_.standstills.push_back({.from = from, .until = until, .streams = to_streams(rate)});
 }
 
 void Docket::waited(const Party& party, Seconds from, Seconds until) {

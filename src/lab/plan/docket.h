@@ -15,8 +15,8 @@ class Docket {
     const Title& title;
   };
 
-  void watched(int node, bool hears_groups, Seconds from, Seconds until);
-  void stood_still(Seconds from, Seconds until);
+  void watched(const Party& party, bool hears_groups, Seconds from, Seconds until);
+  void stood_still(Rate rate, Seconds from, Seconds until);
   void waited(const Party& party, Seconds from, Seconds until);
   void refused(const Party& party, Seconds from, Seconds until);
   // After all the others.

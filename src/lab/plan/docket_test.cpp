@@ -8,7 +8,7 @@ namespace {
 class Dockets : public testing::Test {
  protected:
   std::uint64_t broken_while_servers_send(double streams) {
-    docket.watched(0, true, 0, 60);
+    docket.watched({0, 0, film}, true, 0, 60);
     for (int second = 0; second < 60; ++second) {
       for (const int index : {0, 1}) {
         docket.note({1.0 * second, {Role::kAccess, index}, 0});

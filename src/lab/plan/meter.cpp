@@ -32,8 +32,10 @@ std::vector<double> Flow::by_second() const {
 }
 
 void Meter::open(Time now, StreamId id, TitleId title, Track track, Phase phase) {
-  const Timeline& timeline = directory_.find(title)->timeline;
-  const double rate = track == Track::kScan ? overhead_.scan_streams() / 2 : 1;
+  const Title& film = *directory_.find(title);
+  const Timeline& timeline = film.timeline;
+  const double rate =
+      to_streams(film.rate) * (track == Track::kScan ? overhead_.scan_streams() / 2 : 1);
   streams_.insert_or_assign(id,
                             Stream{title, &timeline, rate, phase, due_until(timeline, phase, now)});
 }
@@ -42,8 +44,9 @@ void Meter::ride(Time now, StreamId id, RiderId rider, const BlockSet& blocks) {
   Stream& stream = streams_.at(id);
   settle(stream, now);
   const BlockSet backlog = blocks & BlockRange{0, stream.settled_until};
-  const Seconds burst = backlog.size() * stream.timeline->block_length();
-  if (burst > 0) {
+  if (!backlog.empty()) {
+    const double burst = to_stream_seconds(bytes_in(
+        backlog.size() * stream.timeline->block_length(), directory_.find(stream.title)->rate));
     bursts.add_at_once(to_seconds(now), burst);
     interaction.add_at_once(to_seconds(now), burst);
     if (is_on_flash(stream.title, Track::kPlay)) from_flash.add_at_once(to_seconds(now), burst);
@@ -75,7 +78,7 @@ void Meter::drop(Time now, RiderId rider) {
 }
 
 void Meter::add_scan(TitleId title, Seconds from, Seconds until) {
-  const double streams = overhead_.scan_streams();
+  const double streams = overhead_.scan_streams() * to_streams(directory_.find(title)->rate);
   paced.add(from, until, streams);
   interaction.add(from, until, streams);
   if (is_on_flash(title, Track::kScan)) from_flash.add(from, until, streams);

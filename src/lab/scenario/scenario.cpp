@@ -67,6 +67,9 @@ void read_catalog(Table table, const std::filesystem::path& folder, Scenario& sc
   catalog.bitrate_kbps =
       static_cast<int>(table.integer("bitrate_kbps", 1, 1'000'000, catalog.bitrate_kbps));
   catalog.fps = static_cast<int>(table.integer("fps", kLeastFps, 1000, catalog.fps));
+  catalog.rates =
+      table.numbers("rates", media::CatalogSpec::kLeastRate, media::CatalogSpec::kMostRate);
+  catalog.borrow = table.number("borrow_s", 0, media::CatalogSpec::kMostBorrowed, 0);
   constexpr int kFewest = Title::kUsualCopies;
   catalog.copies = table.integers("copies", kFewest, std::max(kFewest, scenario.cluster.servers));
   if (std::ssize(catalog.copies) > catalog.titles) {
@@ -92,11 +95,26 @@ void read_catalog(Table table, const std::filesystem::path& folder, Scenario& sc
 NetworkSpec read_network(Table table) {
   const Table core = table.table("core");
   if (core.has("queue_kb")) core.reject("queue_kb", "a node's queue follows from its budget");
+  if (core.has("line_streams")) {
+    core.reject("line_streams", "a node's link follows from its budget");
+  }
   const NetworkSpec network{
       line::read_impairment(core, {.loss = 0.001, .delay_ms = 1}),
       line::read_impairment(table.table("plant"), {.loss = 0.01, .delay_ms = 8})};
   table.finish();
   return network;
+}
+
+void require_room_for_a_lead(const Table& table, const Scenario& scenario) {
+  for (const AudienceSpec& audience : scenario.audiences) {
+    const Seconds memory = scenario.box_buffer_of(audience);
+    for (const double rate : scenario.catalog.rates) {
+      if (memory >= kLeastBoxBuffer * rate) continue;
+      table.reject("catalog.rates",
+                   fmt::format("a title of {} streams needs a box_buffer_s of {}, not {}", rate,
+                               kLeastBoxBuffer * rate, memory));
+    }
+  }
 }
 
 Scenario read_scenario(toml::table document, const std::vector<std::string>& settings,
@@ -119,6 +137,7 @@ Scenario read_scenario(toml::table document, const std::vector<std::string>& set
   for (Table& audience : table.tables("audience")) {
     scenario.audiences.push_back(read_audience(std::move(audience), scenario));
   }
+  require_room_for_a_lead(table, scenario);
   for (Table& event : table.tables("event")) {
     scenario.events.push_back(read_event(std::move(event), scenario));
   }

@@ -99,6 +99,12 @@ TEST(Scenario, TakesAByteOrderMarkAndCarriageReturns) {
             9);
 }
 
+TEST(Scenario, EveryBoxMustHoldALeadOfTheLargestTitle) {
+  EXPECT_NO_THROW(parse_scenario(kLeast, {"catalog.rates=[1, 2]", "audience.0.box_buffer_s=8"}));
+  EXPECT_THROW(parse_scenario(kLeast, {"catalog.rates=[1, 2]", "audience.0.box_buffer_s=7"}),
+               UsageError);
+}
+
 TEST(Scenario, NamesTheKeyOfEachMistake) {
   const std::vector<std::pair<std::string, std::string>> mistakes = {
       {"sead=1", "sead: unknown key"},
@@ -109,6 +115,12 @@ TEST(Scenario, NamesTheKeyOfEachMistake) {
       {"duration_s=nan", "duration_s:"},
       {"measure_from_s=60", "measure_from_s:"},
       {"catalog.length_s=[9, 2]", "catalog.length_s:"},
+      {"catalog.rates=0.5", "catalog.rates:"},
+      {"catalog.rates=[1, 0]", "catalog.rates:"},
+      {"catalog.rates=[nan]", "catalog.rates:"},
+      {"catalog.rates=[3.1]", "catalog.rates:"},
+      {"network.plant.line_streams=4", "network.plant.line_streams:"},
+      {"network.core.line_streams=16", "network.core.line_streams:"},
       {"catalog.fps=5", "catalog.fps:"},
       {"catalog.bitrate_kbps=1", "catalog.bitrate_kbps"},
       {"catalog.files=['no-such-film.mp4']", "catalog.files:"},

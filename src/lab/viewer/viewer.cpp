@@ -226,7 +226,8 @@ class Viewer::State {
         .patience = std::numeric_limits<Seconds>::infinity(),
         .keep_bytes = false,
         .opens_blocks = verifies_,
-        .time_asleep = nullptr};
+        .time_asleep = nullptr,
+        .line = from_streams(spec_.plant.line_streams)};
     return options;
   }
 
@@ -272,7 +273,7 @@ line::Line line_to_box(const Audience& audience, SeatIndex seat) {
   const line::Impairment& plant = audience.spec_of(seat).plant;
   const Scenario& scenario = audience.scenario();
   return {plant, Random(mix(scenario.seed) + seat, 1),
-          line::Queue::of_box(scenario.stream_bytes_per_s(), plant.queue_kb)};
+          line::Queue::of_box(scenario.stream_bytes_per_s(), plant.queue_kb, plant.line_streams)};
 }
 
 line::Line line_from_box(const Audience& audience, SeatIndex seat) {

@@ -101,14 +101,16 @@ struct Budgets {
   }
 };
 
-// Films that every server makes as they are read, at the budgets' bit rate.
+// Films that every server makes as they are read.
 struct GeneratedCatalog {
   std::uint64_t seed = 1;
   std::uint32_t titles = 0;
   Seconds shortest_s = 5400;
   Seconds longest_s = 9000;
   int fps = 25;
-  std::vector<int> copies;  // of the first titles
+  std::vector<int> copies;    // of the first titles
+  std::vector<double> rates;  // in streams, dealt to the titles in turn
+  Seconds borrow_s = 0;
 };
 
 // For test runs. Nodes apply `core` to all that they hear from other nodes, take each hop's shared

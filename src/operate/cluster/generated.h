@@ -12,7 +12,9 @@ inline media::CatalogSpec generated_spec(const Cluster& cluster) {
           .bitrate_kbps = static_cast<int>(cluster.budgets.bitrate_kbps),
           .fps = cluster.generated.fps,
           .seed = cluster.generated.seed,
-          .copies = cluster.generated.copies};
+          .copies = cluster.generated.copies,
+          .rates = cluster.generated.rates,
+          .borrow = cluster.generated.borrow_s};
 }
 
 }  // namespace kvod::cluster

@@ -7,6 +7,7 @@
 
 #include "base/config/table.h"
 #include "base/core/error.h"
+#include "film/media/generated.h"
 #include "operate/cluster/cluster.h"
 
 namespace kvod::cluster {
@@ -169,6 +170,9 @@ GeneratedCatalog read_generated(Table table) {
       table.range("length_s", 1, 1e6, std::pair(catalog.shortest_s, catalog.longest_s));
   catalog.fps = table.integer("fps", 1, 240, catalog.fps);
   catalog.copies = table.integers("copies", Title::kUsualCopies, 1'000'000);
+  catalog.rates =
+      table.numbers("rates", media::CatalogSpec::kLeastRate, media::CatalogSpec::kMostRate);
+  catalog.borrow_s = table.number("borrow_s", 0, media::CatalogSpec::kMostBorrowed, 0);
   table.finish();
   return catalog;
 }

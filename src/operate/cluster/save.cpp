@@ -41,6 +41,10 @@ toml::table to_toml(const GeneratedCatalog& catalog) {
   toml::array copies;
   copies.insert(copies.end(), catalog.copies.begin(), catalog.copies.end());
   if (!copies.empty()) table.insert("copies", copies);
+  toml::array rates;
+  rates.insert(rates.end(), catalog.rates.begin(), catalog.rates.end());
+  if (!rates.empty()) table.insert("rates", rates);
+  if (catalog.borrow_s > 0) table.insert("borrow_s", catalog.borrow_s);
   return table;
 }
 

@@ -104,7 +104,9 @@ Inventory FilmLibrary::take_stock(Time now) const {
   for (const TitleId film : assets_.whole_films()) {
     stock.films.insert(film);
     if (const std::size_t streams = server_.streams_of(film, now).size(); streams > 0) {
-      stock.load[film] = std::ceil(static_cast<double>(streams) * load_of_a_stream);
+      const Title* title = shell_.directory().find(film);
+      const double each = to_streams(title != nullptr ? title->rate : kOneStream);
+      stock.load[film] = std::ceil(static_cast<double>(streams) * each * load_of_a_stream);
     }
   }
   return stock;

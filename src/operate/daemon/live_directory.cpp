@@ -89,7 +89,10 @@ void LiveDirectory::merge(const std::vector<TitleId>& titles) {
     if (stored_.purged.contains(id)) directory_.purged.insert(id);
     const Title* known = directory_.find(id);
     if (const Title* stored = stored_.find(id)) {
-      if (known == nullptr || *known != *stored) directory_.put(*stored);
+      Title title = *stored;
+      // A generated film is in the store while it is on the air.
+      if (const Title* generated = generated_.find(id)) title.rate = generated->rate;
+      if (known == nullptr || *known != title) directory_.put(title);
     } else if (generated_.find(id) == nullptr) {
       directory_.erase(id);
     }

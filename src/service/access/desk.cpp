@@ -52,6 +52,9 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     if (const std::optional<Date> since = title->timeline.extent.live_since) {
       description.set_live_since_ms(since->time_since_epoch().count());
     }
+    if (title->rate != kOneStream) {
+      description.set_rate_streams(static_cast<float>(to_streams(title->rate)));
+    }
     description.set_frames_per_block(title->timeline.frames_per_block);
     description.set_rate_num(title->timeline.rate_num);
     description.set_rate_den(title->timeline.rate_den);

@@ -9,6 +9,8 @@ namespace {
 constexpr Seconds kBehind = 4;
 constexpr Seconds kLeastMemory = 1;
 constexpr Seconds kMostMemory = 100'000;
+// A start takes as much of a node's spare as its line carries, so no box is believed beyond this.
+constexpr Rate kFastestLine = from_streams(24);
 // In one Want: ten seconds of lost frames, so that one wild figure cannot drown the honest ones.
 constexpr std::uint64_t kMostHarm = 600;
 
@@ -38,10 +40,12 @@ Stage next_stage(Stage stage, Event event) {
 
 BoxTraits traits_of(const wire::Want& want, Seconds usual) {
   const bool possible = want.memory_s() >= kLeastMemory && want.memory_s() <= kMostMemory;
+  const Rate line = from_streams(want.line_streams());
   return {.memory = possible ? want.memory_s() : usual,
           .home = want.away() ? std::optional(AccessId{want.home()}) : std::nullopt,
           .hears_multicast = !want.no_multicast(),
-          .prefetches = !want.no_prefetch()};
+          .prefetches = !want.no_prefetch(),
+          .line = line > sharing::kUsualLine ? std::min(line, kFastestLine) : sharing::kUsualLine};
 }
 
 bool hold_if_new(Session& session, const wire::Want& want) {

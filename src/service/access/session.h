@@ -53,10 +53,11 @@ struct Refusal {
 
 // What a box says of itself, in every Want.
 struct BoxTraits {
-  Seconds memory = 0;
+  Seconds memory = 0;            // of its title
   std::optional<AccessId> home;  // if that is another node
   bool hears_multicast = true;
   bool prefetches = true;
+  Rate line;
 
   bool operator==(const BoxTraits&) const = default;
 };
@@ -69,6 +70,7 @@ struct Session : transport::Appointment {
   std::uint64_t id = 0;  // the box's own name for it
   auth::Caller caller;
   TitleId title{};
+  Rate rate = kOneStream;  // of the title
   Cadence cadence;
   BoxTraits traits;
   Time heard;
@@ -107,7 +109,7 @@ struct Session : transport::Appointment {
   // Faster than any thumb, but one box cannot keep policy and the servers busy.
   static transport::TokenBucket allowance() { return {5, 10}; }
   transport::TokenBucket controls = allowance();
-  // Seconds of film that it makes the node fetch: one stream, and a lead.
+  // Seconds of its title that it makes the node fetch: as fast as that plays, and a lead.
   transport::TokenBucket misses{1, sharing::kLead};
 };
 

@@ -27,7 +27,10 @@ transport::LossRecord losses_of(const wire::LineRecord& line) {
 
 void SessionStreams::add(const Session& session, const transport::LossRecord& losses) {
   const auto version = static_cast<transport::Receiver::Version>(1 + random_.below(kVersionBases));
-  sender_.add_receiver(raw(session.viewer), session.caller.address, version).losses = losses;
+  sender_
+      .add_receiver(raw(session.viewer), session.caller.address, version,
+                    {session.rate, session.traits.line})
+      .losses = losses;
 }
 
 void SessionStreams::open(Time now, const Session& session, const Title& title,
@@ -92,7 +95,7 @@ const transport::LossRecord& SessionStreams::losses_of(const Session& session) c
 }
 
 sharing::Box SessionStreams::box_of(const Session& session) const {
-  return {.buffer = from_stream_seconds(session.traits.memory),
+  return {.buffer = bytes_in(session.traits.memory, session.rate),
           .line = sender_.receiver(raw(session.viewer)).line_rate(),
           .hears_groups = session.traits.hears_multicast,
           .home = session.traits.home,

@@ -53,7 +53,7 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
       reporter_(reporter),
       store_(store),
       counters_(counters),
-      usual_memory_(config.box_buffer),
+      usual_memory_(from_stream_seconds(config.box_buffer)),
       admission_(directory, boxes, registry, store, counters),
       streams_(policy, sender, config.seed),
       standbys_(directory, config.id) {}
@@ -148,10 +148,11 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.caller = caller;
   session.title = title.id;
   session.cadence = title.timeline.cadence();
+  session.rate = title.rate;
   session.grant = accept.grant;
   session.signed_grant = boxes_.signer().sign(session.grant, screen);
   session.recalled = want.recalled();
-  session.traits = traits_of(want, usual_memory_);
+  session.traits = traits_of(want, usual_memory_ / title.rate);
   session.report = reporter_.begin(caller.claim, title, session.grant);
   session.report.presence.node = node_;
   session.report.presence.arrived = boxes_.date(now);
@@ -279,7 +280,7 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   // A rebooted box has a grant from the store, but no key until it has shown a frame.
   session.lacks_credentials = want.ticket().empty() || !want.has_current();
   session.shows_grant = want.ticket() == session.signed_grant;
-  note_traits(now, session, traits_of(want, usual_memory_));
+  note_traits(now, session, traits_of(want, usual_memory_ / session.rate));
   session.hub_seen = want.hub_seen();
   count_harm(session, want, harm_);
   note_darkness(now, session, want);

@@ -112,7 +112,7 @@ class Sessions {
   Reporter& reporter_;
   const store::SessionStore& store_;
   transport::Counters& counters_;
-  Seconds usual_memory_;
+  ByteCount usual_memory_;
   AdmissionControl admission_;
   SessionStreams streams_;
   Standbys standbys_;

@@ -80,10 +80,10 @@ void Stock::serve_at_most(Time now, double most) {
   order.reserve(held_.size());
   for (const auto& [id, size] : held_) {
     const auto found = watching_.find(id);
-    order.emplace_back(found == watching_.end() ? 0 : static_cast<double>(found->second), id);
+    order.emplace_back(found == watching_.end() ? 0 : to_streams(found->second.load), id);
   }
   std::ranges::sort(order);
-  auto booked = static_cast<double>(viewers());
+  double booked = to_streams(load());
   for (const auto& [watching, id] : std::views::reverse(order)) {
     if (!serves(id) || (booked <= most && most > 0)) continue;
     booked -= watching;
@@ -99,8 +99,18 @@ void Stock::serve_at_most(Time now, double most) {
 
 std::size_t Stock::viewers() const {
   std::size_t viewers = 0;
-  for (const auto& [id, watching] : watching_) viewers += serves(id) ? watching : 0;
+  for (const auto& [id, watching] : watching_) viewers += serves(id) ? watching.viewers : 0;
   return viewers;
+}
+
+Rate Stock::load() const {
+  Rate load;
+  // In the order of the tracks, so that a run replays.
+  for (const auto& [id, size] : held_) {
+    const auto found = watching_.find(id);
+    if (found != watching_.end() && serves(id)) load += found->second.load;
+  }
+  return load;
 }
 
 void Stock::drop(Time now, TrackId id, Duration rest) {
@@ -191,7 +201,9 @@ void Stock::count_viewers(Time now) {
     const Title* title = directory_.find(id);
     if (title == nullptr || mode == sharing::Mode::kPause) return;
     const Track track = mode == sharing::Mode::kScan ? Track::kScan : Track::kPlay;
-    ++watching_[{id, track}];
+    Audience& audience = watching_[{id, track}];
+    ++audience.viewers;
+    audience.load += title->rate;
     if (since < now) count(viewings_, *title, track, to_seconds(now - since));
   });
 }

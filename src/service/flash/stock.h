@@ -56,6 +56,7 @@ class Stock {
   bool serves(TrackId id) const { return served_.contains(id); }
   bool serves_all() const { return served_.size() == held_.size(); }
   std::size_t viewers() const;  // of the tracks that it serves, as last counted
+  Rate load() const;            // what those viewers take
   const std::map<TrackId, ByteCount>& held() const { return held_; }
   const std::map<TrackId, Fill>& fills() const { return fills_; }
   ByteCount capacity() const { return capacity_; }
@@ -77,7 +78,11 @@ class Stock {
   std::map<TrackId, Fill> fills_;
   Sizes measured_;
   std::map<TrackId, Time> resting_until_;
-  absl::flat_hash_map<TrackId, std::size_t> watching_;
+  struct Audience {
+    std::size_t viewers = 0;
+    Rate load;
+  };
+  absl::flat_hash_map<TrackId, Audience> watching_;
   Viewings viewings_;
   Time counted_at_ = kNever;
 };

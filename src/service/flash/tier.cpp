@@ -47,7 +47,7 @@ void Tier::review(Time now) {
   if (now >= survey_at_) survey(now);
   blocks_.drop_stale(now);
   const double before = limit_.viewers();
-  limit_.review(now, static_cast<double>(stock_.viewers()));
+  limit_.review(now, to_streams(stock_.load()));
   if (limit_.viewers() < before || now >= moved_by_) limit_viewers(now);
   if (now < tend_at_) return;
   tend_at_ = now + kTendEvery;

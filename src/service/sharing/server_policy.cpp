@@ -150,7 +150,7 @@ class ServerPolicy::State {
   std::optional<Denied::Reason> reserve(Time now, AccessId node, const Subscribe& ask, Rate rate) {
     const Rate before = allowance_for(node, ask);
     capacity::Lease lease = budget().book({rate});
-    if (auto denial = admission_.objection(now, ask.priority, before, {})) return denial;
+    if (auto denial = admission_.objection(now, ask.priority, rate, before, {})) return denial;
     admission_.count_scan(now, node, lease.rate());
     feeds_[rider_of(node, ask.feed)] = {.scan = true, .lease = std::move(lease)};
     effects_.send(node, Granted{ask.feed});
@@ -179,11 +179,12 @@ class ServerPolicy::State {
     book(now, *stream);
     const Seconds backlog = (blocks - stream->coming(now)).size() * title.timeline.block_length();
     const bool leads = backlog > 0 && ask.use == Use::kLead;
-    const auto rate =
-        leads ? Backlog{title.rate, kUsualLine, is_alone(now, *stream), ask.hurried}.start()
-              : std::nullopt;
+    // A server does not know the box's line. A large title's is likely to be as much faster.
+    const Rate line = kUsualLine * std::max(1.0, to_streams(title.rate));
+    const auto rate = leads ? Backlog{title.rate, line, is_alone(now, *stream), ask.hurried}.start()
+                            : std::nullopt;
     auto denial = keep_catching_up(now, *stream)
-                      ? admission_.objection(now, ask.priority, before, rate)
+                      ? admission_.objection(now, ask.priority, title.rate, before, rate)
                       : Denied::Reason::kBusy;
     if (denial) {
       stream->subscribers.pop_back();

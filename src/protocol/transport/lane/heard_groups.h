@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/core/time.h"
+#include "protocol/transport/send/hop.h"
 
 namespace kvod::transport {
 
@@ -20,6 +21,8 @@ struct GroupLoad {
 // The groups that are on one box's line, with those that it has left and that may still flow.
 class HeardGroups {
  public:
+  explicit HeardGroups(Appetite box);
+
   enum class Left : std::uint8_t { kFlowing, kStopped };
 
   void join(std::shared_ptr<const GroupLoad> group);
@@ -31,8 +34,8 @@ class HeardGroups {
 
   bool has_room(Time now);
   std::size_t count(Time now) const;
-  // In bytes a second, of which a stream is `stream_bytes`.
-  double load(Time now, double stream_bytes, Left left) const;
+  // In bytes a second, of which the box's title takes `title_bytes`.
+  double load(Time now, double title_bytes, Left left) const;
 
  private:
   struct Heard {
@@ -42,6 +45,7 @@ class HeardGroups {
 
   std::size_t foreign(Time now) const;
 
+  std::size_t most_;
   std::vector<Heard> heard_;
   Time shared_until_;
 };

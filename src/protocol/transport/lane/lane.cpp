@@ -38,7 +38,7 @@ void Lane::pass(Time now, LaneIndex lane, Message order) {
 }
 
 void Lane::obey(Time /*now*/, order::AddReceiver& order) {
-  clients_.try_emplace(order.id, hop_, outbox_, order.id, order.address);
+  clients_.try_emplace(order.id, hop_, outbox_, order.id, order.address, order.appetite);
 }
 
 void Lane::obey(Time /*now*/, order::RemoveReceiver& order) { clients_.erase(order.id); }

@@ -30,8 +30,8 @@ class Lane {
 
  private:
   struct Client {
-    Client(const Hop& hop, Outbox& outbox, ReceiverId id, Address address)
-        : receiver(hop, id, address), own(hop, outbox, receiver) {}
+    Client(const Hop& hop, Outbox& outbox, ReceiverId id, Address address, Appetite appetite)
+        : receiver(hop, id, address, appetite), own(hop, outbox, receiver) {}
 
     Recipient receiver;
     PrivateFlow own;  // of its first rider, which carries what it asks for too

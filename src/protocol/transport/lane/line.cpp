@@ -75,7 +75,8 @@ void Line::note_departure(Time at) {
 }
 
 Duration Line::time_for(Time now, double bytes, Left left) const {
-  const double rate = kFull * hop_.line_bytes(rate_) - groups_.load(now, hop_.stream_bytes(), left);
+  const double rate =
+      kFull * hop_.line_bytes(rate_) - groups_.load(now, hop_.bytes_at(title_), left);
   return to_duration(bytes / std::max(rate, kLeastPrivate * hop_.line_bytes(rate_)));
 }
 

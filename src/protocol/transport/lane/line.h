@@ -19,7 +19,8 @@ enum class Haste : std::uint8_t {
 // hears.
 class Line {
  public:
-  Line(const Hop& hop, Rate rate) : hop_(hop), rate_(rate) {}
+  Line(const Hop& hop, Appetite box)
+      : hop_(hop), rate_(box.line), title_(box.title), groups_(box) {}
 
   Rate rate() const { return rate_; }
 
@@ -41,6 +42,7 @@ class Line {
 
   const Hop& hop_;
   Rate rate_;
+  Rate title_;  // as fast as any group that the box hears
   HeardGroups groups_;
   Time pace_at_;           // when what has been sent will have left the queue
   Time soonest_at_;        // the same, if the groups that the box has left have stopped already

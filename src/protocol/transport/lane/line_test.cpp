@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 TEST(Line, AllowsForTheLastTrainsOfGroupsThatHaveEnded) {
   const Hop hop{Hop::Kind::kPlant, from_streams(60), 6000};
   for (std::size_t groups = 1; groups <= 3; ++groups) {
-    Line line(hop, sharing::kUsualLine);
+    Line line(hop, {});
     Time now{1000s};
     Time empty_at = now;
     const auto queue = [&](std::size_t packets) {
@@ -35,9 +35,21 @@ TEST(Line, AllowsForTheLastTrainsOfGroupsThatHaveEnded) {
   }
 }
 
+TEST(Line, TakesOnlyAsManyGroupsOfALargeTitleAsItCarries) {
+  const auto most_groups = [](double title, double line) {
+    HeardGroups heard({from_streams(title), from_streams(line)});
+    while (heard.has_room({})) heard.join(std::make_shared<GroupLoad>(GroupLoad{.bytes_per_s = 1}));
+    return heard.count({});
+  };
+  EXPECT_EQ(most_groups(0.35, 8), 4);
+  EXPECT_EQ(most_groups(1, 8), 4);
+  EXPECT_EQ(most_groups(2.7, 16), 2);
+  EXPECT_EQ(most_groups(2.7, 8), 1);
+}
+
 TEST(Line, LetsNoTrainCatchUpWithOneThatLeftLate) {
   const Hop hop{Hop::Kind::kPlant, from_streams(60), 6000};
-  Line line(hop, sharing::kUsualLine);
+  Line line(hop, {});
   const Time now{1000s};
   line.carry(now, 32.0 * wire::kMaxPayload);
   const Duration gap = line.open_at(now, Haste::kStarting) - now;

@@ -49,6 +49,7 @@ namespace order {
 struct AddReceiver {
   ReceiverId id;
   Address address;
+  Appetite appetite;
 };
 struct RemoveReceiver {
   ReceiverId id;

@@ -33,7 +33,7 @@ PrivateFlow::PrivateFlow(const Hop& hop, Outbox& outbox, Recipient& receiver)
       hop_(hop),
       outbox_(outbox),
       receiver_(receiver),
-      requests_(hop, outbox),
+      requests_(hop, receiver.title_rate, outbox),
       play_(hop),
       start_lease_(hop) {}
 

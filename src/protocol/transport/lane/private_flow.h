@@ -11,11 +11,16 @@ namespace kvod::transport {
 
 // What a lane knows of a box or an access node.
 struct Recipient {
-  Recipient(const Hop& hop, ReceiverId its_id, Address its_address)
-      : id(its_id), address(its_address), line(hop, sharing::kUsualLine), asks(hop) {}
+  Recipient(const Hop& hop, ReceiverId its_id, Address its_address, Appetite appetite)
+      : id(its_id),
+        address(its_address),
+        title_rate(appetite.title),
+        line(hop, appetite),
+        asks(hop) {}
 
   ReceiverId id;
   Address address;
+  Rate title_rate;
   Line line;
   LeaseClock asks;  // pays for what it asks for by name, and for its part of its groups' parity
   std::optional<Phase> picture;  // a node has many, and so none

@@ -15,9 +15,9 @@ bool has_begun(const Requests::Request& request) {
 
 }  // namespace
 
-Requests::Requests(const Hop& hop, Outbox& outbox)
+Requests::Requests(const Hop& hop, Rate title, Outbox& outbox)
     : outbox_(outbox), most_waiting_(hop.to_boxes() ? kBoxRequests : kNodeRequests) {
-  if (hop.to_boxes()) allowance_.emplace(hop.stream_bytes(), sharing::kLead * hop.stream_bytes());
+  if (hop.to_boxes()) allowance_.emplace(hop.bytes_at(title), sharing::kLead * hop.bytes_at(title));
 }
 
 bool Requests::add(Time now, Request request) {

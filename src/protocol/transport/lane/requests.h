@@ -20,7 +20,7 @@ class Requests {
     std::optional<Shipment> shipment;
   };
 
-  Requests(const Hop& hop, Outbox& outbox);
+  Requests(const Hop& hop, Rate title, Outbox& outbox);
 
   // False if too much is waiting already, or the whole block is on its way.
   bool add(Time now, Request request);

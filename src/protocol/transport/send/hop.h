@@ -12,6 +12,12 @@ namespace kvod::transport {
 // An access node on the core, or a viewer's box on the plant.
 using ReceiverId = std::uint32_t;
 
+// What one box takes. A node is taken to have the defaults.
+struct Appetite {
+  Rate title = kOneStream;
+  Rate line = sharing::kUsualLine;
+};
+
 // What a Sender must know about the network that it sends into. Rates are of payload.
 struct Hop {
   enum class Kind : std::uint8_t { kCore, kPlant };

@@ -19,15 +19,18 @@ double LossRecord::expected_loss() const {
                     capacity::kMostRepairShare);
 }
 
-Receiver::Receiver(const Hop& hop, LaneSet& lanes, ReceiverId id, Address address, Version version)
+Receiver::Receiver(const Hop& hop, LaneSet& lanes, ReceiverId id, Address address, Version version,
+                   Appetite appetite)
     : hop_(hop),
       lanes_(lanes),
       id_(id),
+      line_(appetite.line),
       lane_(lane_of(hop.first_rider_of(id), lanes.size())),
       version_(version),
       seen_(version),
-      described_{id, true, {}} {
-  tell_lanes(order::AddReceiver{id, address});
+      described_{id, true, {}},
+      heard_(appetite) {
+  tell_lanes(order::AddReceiver{id, address, appetite});
 }
 
 Receiver::~Receiver() { tell_lanes(order::RemoveReceiver{id_}); }

@@ -31,7 +31,8 @@ class Receiver {
   using Version = std::uint32_t;
 
   // Its groups are numbered from `version` on, which should differ from any it has seen before.
-  Receiver(const Hop& hop, LaneSet& lanes, ReceiverId id, Address address, Version version);
+  Receiver(const Hop& hop, LaneSet& lanes, ReceiverId id, Address address, Version version,
+           Appetite appetite = {});
   Receiver(const Receiver&) = delete;
   Receiver& operator=(const Receiver&) = delete;
   ~Receiver();
@@ -57,7 +58,7 @@ class Receiver {
   void show(Phase picture);
   std::optional<Phase> picture() const { return picture_; }  // a node has many, and so none
 
-  Rate line_rate() const { return sharing::kUsualLine; }
+  Rate line_rate() const { return line_; }
   // Another node may be sending to the box for a while yet.
   void share_line(Time now);
   // Until this, and the lane's answer, the line is taken to be busy.
@@ -74,6 +75,7 @@ class Receiver {
   const Hop& hop_;
   LaneSet& lanes_;
   ReceiverId id_;
+  Rate line_;
   LaneIndex lane_;
   Version version_;
   Version seen_;

@@ -20,8 +20,10 @@ Duration Sender::rest_after_restart() const {
   return std::min(Outlet::kWindow, 2 * ahead);
 }
 
-Receiver& Sender::add_receiver(ReceiverId id, Address address, Receiver::Version version) {
-  return clients_.try_emplace(id, hop_, lanes_, id, address, version).first->second.receiver;
+Receiver& Sender::add_receiver(ReceiverId id, Address address, Receiver::Version version,
+                               Appetite appetite) {
+  return clients_.try_emplace(id, hop_, lanes_, id, address, version, appetite)
+      .first->second.receiver;
 }
 
 void Sender::remove_receiver(Time now, ReceiverId id) {

@@ -27,7 +27,8 @@ class Sender final : public sharing::Streams {
          Listener& listener, Counters& counters, wire::Lanes* threads = nullptr);
 
   // A receiver comes before its first ride. Removing it ends them all.
-  Receiver& add_receiver(ReceiverId id, Address address, Receiver::Version version);
+  Receiver& add_receiver(ReceiverId id, Address address, Receiver::Version version,
+                         Appetite appetite = {});
   void remove_receiver(Time now, ReceiverId id);
   Receiver& receiver(ReceiverId id) { return clients_.at(id).receiver; }
   const Receiver& receiver(ReceiverId id) const { return clients_.at(id).receiver; }
@@ -87,8 +88,8 @@ class Sender final : public sharing::Streams {
   };
   struct Client {
     Client(const Hop& hop, LaneSet& lanes, ReceiverId id, Address address,
-           Receiver::Version version)
-        : receiver(hop, lanes, id, address, version),
+           Receiver::Version version, Appetite appetite)
+        : receiver(hop, lanes, id, address, version, appetite),
           own{hop.first_rider_of(id), receiver.lane(), receiver} {}
 
     Receiver receiver;

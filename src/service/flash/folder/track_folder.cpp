@@ -184,7 +184,9 @@ std::uint64_t TrackFolder::edition_of(TitleId id) const {
   const Title* title = generated_.find(id);
   if (title == nullptr) return 0;
   const Timeline& timeline = title->timeline;
-  return Random(mix(timeline.extent.end) ^ timeline.rate_num, std::llround(stream_bytes_)).next();
+  return Random(mix(timeline.extent.end) ^ timeline.rate_num,
+                std::llround(stream_bytes_ * to_streams(title->rate)))
+      .next();
 }
 
 }  // namespace kvod::flash

@@ -89,18 +89,25 @@ void RequestQueue::retry_answered(Time now) {
   }
 }
 
+double RequestQueue::scale_of(const Viewer& viewer, Time now) const {
+  const bool is_new =
+      viewer.standing == Standing::kNewcomer && viewer.request->priority == Priority::kNewcomer;
+  return is_new ? reserve_.scale_for(now, viewer.film->rate) : 1;
+}
+
 // Whether the servers have no room for one more viewer, though this one may need no stream yet.
 bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
   const Film& film = *newcomer.film;
   if (newcomer.standing != Standing::kNewcomer) return false;
   // Even one whose film is on flash does not pass a control that waits.
   if (servers_.is_awaited(film, now)) return true;
+  const Rate rate = scale_of(newcomer, now) * film.rate;
   if (film.is_resident(Track::kPlay)) {
     constexpr double kFew = 0.1;  // drives that follow one ranking still differ a little
     return plant_.falls_on_servers(film) > kFew &&
-           (servers_.are_full(film.rate, now) || !servers_.could_back_flash(film.rate));
+           (servers_.are_full(rate, now) || !servers_.could_back_flash(rate));
   }
-  return servers_.are_full(film.rate, now) || !servers_.could_lose_one(limits_.servers, film.rate);
+  return servers_.are_full(rate, now) || !servers_.could_lose_one(limits_.servers, rate);
 }
 
 // A node does not know how many viewers it had before a restart, if its peers have restarted too.
@@ -129,7 +136,8 @@ bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time no
       request.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_;
   const Starter::Terms terms{.may_take = first,
                              .may_order = !turned_away && request.asks < kMostAsks,
-                             .may_start = first || first_lacks_room_};
+                             .may_start = first || first_lacks_room_,
+                             .scale = scale_of(viewer, now)};
   const bool barred = request.priority == Priority::kNewcomer &&
                       (is_barred(viewer, now) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
@@ -167,8 +175,8 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
         outcome == Outcome::kNoRoom && now >= guests_settle_at_ && !limits_.short_of_time;
     // A control that waits only for a start, or an old word of a server's load, soon passes.
     const bool barred = is_barred(viewer, now);
-    const bool full =
-        no_room || servers_full || (barred && servers_.are_full(viewer.film->rate, now));
+    const bool full = no_room || servers_full ||
+                      (barred && servers_.are_full(scale_of(viewer, now) * viewer.film->rate, now));
     // The time in which it had to yield to the node's own viewers does not count.
     const bool yielded = limits_.restarted && started_at_ != kNever && !barred;
     const Time since =
@@ -176,6 +184,11 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
     if (full || now > since + kNewcomerPatience) {
       const bool unreachable =
           outcome == Outcome::kNoServer && !full && !barred && newcomers_ == Rate{};
+      if (!unreachable) {
+        // Half of either may be the room for a failure.
+        const Rate most = std::min(plant_.occupancy().capacity, servers_.largest()) / 4;
+        reserve_.turned_away(now, viewer.film->rate, most);
+      }
       viewer.request.reset();
       return results_.push_back(
           {viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});

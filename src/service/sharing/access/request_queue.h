@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "service/capacity/trunk_reserve.h"
 #include "service/sharing/access/starter.h"
 
 namespace kvod::sharing {
@@ -70,6 +71,8 @@ class RequestQueue {
   void retry_answered(Time now);
   // Returns whether the round goes on.
   bool step(Round& round, Time now);
+  // How many times its own needs must be free for the viewer's request.
+  double scale_of(const Viewer& viewer, Time now) const;
   bool must_yield(const Viewer& newcomer, Time now);
   bool is_barred(const Viewer& newcomer, Time now) const;
   void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
@@ -90,7 +93,8 @@ class RequestQueue {
   Time retry_at_{};
   Time guests_settle_at_{};
   Time started_at_ = kNever;
-  Rate newcomers_;        // of those who have tried since then
+  Rate newcomers_;  // of those who have tried since then
+  capacity::TrunkReserve reserve_{capacity::TrunkReserve::kForNewcomers};
   bool sat_out_ = false;  // in the last round, those who wait for a server
   std::vector<Result> results_;
   std::uint64_t delayed_ = 0;

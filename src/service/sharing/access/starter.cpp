@@ -142,7 +142,10 @@ class Starter::Trial {
     // A picture that stands still never waits behind the room for a failure.
     const Priority ceiling = viewer_.request->still ? Priority::kFailover : ceiling_of(viewer_);
     if (!budget.admits(ceiling, before_)) return Outcome::kNoRoom;
-    const HubAccount::Verdict verdict = judge_for_hub(mode, picture, ceiling);
+    if (terms.scale > 1 && rise_ > Rate{} && budget.free_for(ceiling) < (terms.scale - 1) * rise_) {
+      return Outcome::kNoRoom;
+    }
+    const HubAccount::Verdict verdict = judge_for_hub(mode, picture, ceiling, terms.scale);
     if (verdict == HubAccount::Verdict::kFull) return Outcome::kNoRoom;
     if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNoStart;
     const bool lacks_time = ceiling != Priority::kFailover && !plant_.has_time_to_start();
@@ -170,14 +173,16 @@ class Starter::Trial {
     plant_.book(viewer_, route_, streams, now_);
   }
 
-  HubAccount::Verdict judge_for_hub(Mode mode, Phase picture, Priority priority) {
+  HubAccount::Verdict judge_for_hub(Mode mode, Phase picture, Priority priority, double scale) {
     // A box that comes home has been counted here all along.
     const bool takes_nothing =
         viewer_.admitted ? mode == Mode::kPause : viewer_.standing == Standing::kHomecoming;
     if (priority == Priority::kFailover || takes_nothing) return HubAccount::Verdict::kFits;
     const std::optional<Reservation> held = viewer_.reservation;
     plant_.reservations().hold(viewer_, mode, picture);
-    const Occupancy after = plant_.occupancy();
+    Occupancy after = plant_.occupancy();
+    after.streams += (scale - 1) * (after.streams - occupancy_.streams);
+    after.exposure += (scale - 1) * (after.exposure - occupancy_.exposure);
     plant_.reservations().restore(viewer_, held);
     reserves_more_ = held && reserved_at(after) > reserved_at(occupancy_);
     return plant_.hub().judge(occupancy_, after, priority, now_);

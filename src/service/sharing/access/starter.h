@@ -19,6 +19,7 @@ class Starter {
     bool may_take = true;  // nobody with a better claim waits for the plant
     bool may_order = true;
     bool may_start = true;  // or one does, but for lasting room, which a start does not take
+    double scale = 1;       // there must be room for so many times what it takes; see TrunkReserve
   };
 
   Starter(Plant& plant, Servers& servers, Feeds& feeds, Keeper& keeper, const BufferPrice& price,

@@ -1,5 +1,6 @@
 #include "service/sharing/server/admission.h"
 
+#include <cmath>
 #include <ranges>
 
 namespace kvod::sharing {
@@ -14,6 +15,11 @@ constexpr capacity::Margins kMargins{.pool = 0.03, .headroom = 1};
 constexpr Duration kNewcomersHeldBack = 1s;
 constexpr Duration kAsksAgainWithin = 400ms;
 constexpr Duration kTimeToLand = 3s;
+
+// In whole thousandths of a stream, so that the order of a hash map cannot change the sum.
+void add(Rate& sum, Rate rate) {
+  sum = from_streams(std::round(to_streams(sum + rate) * 1000) / 1000);
+}
 
 }  // namespace
 
@@ -75,7 +81,8 @@ void Admission::count_scan(Time now, AccessId id, Rate change) {
 }
 
 std::optional<Denied::Reason> Admission::objection(
-    Time now, Priority priority, Rate before, const std::optional<capacity::StartRate>& start) {
+    Time now, Priority priority, Rate title, Rate before,
+    const std::optional<capacity::StartRate>& start) {
   const bool takes_more = budget_.reserved() > before;
   const bool outranked = std::ranges::any_of(kept_until_ | std::views::take(raw(priority)),
                                              [now](Time until) { return now < until; });
@@ -83,11 +90,16 @@ std::optional<Denied::Reason> Admission::objection(
   // leads.
   const bool yields_to_guests = start && priority != Priority::kFailover && now < landed_by_ &&
                                 budget_.free_for(Priority::kControl) < Rate{};
+  // There is room for all of a failure's guests, so none needs to make way for another.
+  capacity::TrunkReserve& reserve = priority == Priority::kNewcomer ? newcomers_ : controls_;
+  const double scale = priority == Priority::kFailover ? 1 : reserve.scale_for(now, title);
+  const bool crowds_out = scale > 1 && takes_more &&
+                          budget_.free_for(priority) < (scale - 1) * (budget_.reserved() - before);
   std::optional<Denied::Reason> reason;
-  if (!budget_.admits(priority, before)) {
+  if (crowds_out || !budget_.admits(priority, before)) {
     reason = Denied::Reason::kFull;
   } else if (budget_.is_overdrawn() || yields_to_guests ||
-             (start && (!budget_.can_start(*start) ||
+             (start && (!budget_.can_start({scale * start->least, start->most}) ||
                         (start->most > start->least && transport_.is_short_of_spare(now)))) ||
              (outranked && (takes_more || start))) {
     reason = Denied::Reason::kBusy;
@@ -96,6 +108,7 @@ std::optional<Denied::Reason> Admission::objection(
     landing_ = std::max(Rate{}, landing_ - (budget_.reserved() - before));
     keep_room();
   }
+  if (reason) reserve.turned_away(now, title, budget_.ceiling(priority) / 2);
   if (reason && priority != Priority::kNewcomer) {
     kept_until_[raw(priority)] = now + kAsksAgainWithin;
     if (now >= awaited_until_) awaited_since_ = now;
@@ -136,11 +149,11 @@ absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now
       alone = alone && subscriber.node == first;
       if (!subscriber.blocks.contains(next)) continue;
       sending = true;
-      census[subscriber.node].riding += stream.rate;
+      add(census[subscriber.node].riding, stream.rate);
     }
-    if (sending && stream.fills) filling_ += stream.rate;
-    if (sending && !stream.fills) by_title[stream.title] += stream.rate;
-    if (sending && alone) census[first].alone += stream.rate;
+    if (sending && stream.fills) add(filling_, stream.rate);
+    if (sending && !stream.fills) add(by_title[stream.title], stream.rate);
+    if (sending && alone) add(census[first].alone, stream.rate);
   }
   for_a_server_ = room_for_a_server(by_title);
   return census;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "service/capacity/repair_share.h"
+#include "service/capacity/trunk_reserve.h"
 #include "service/sharing/server/schedule.h"
 #include "service/sharing/server_policy.h"
 
@@ -31,8 +32,9 @@ class Admission {
   void set_repair_share(AccessId node, double share) { nodes_.at(node).repair_share = share; }
   void count_scan(Time now, AccessId node, Rate change);
 
-  // Why what has just been booked may not stand, where `before` was reserved.
-  std::optional<Denied::Reason> objection(Time now, Priority priority, Rate before,
+  // Why what has just been booked may not stand, for a title of that rate, where `before` was
+  // reserved.
+  std::optional<Denied::Reason> objection(Time now, Priority priority, Rate title, Rate before,
                                           const std::optional<capacity::StartRate>& start);
 
   // Brings the room and the repair leases up to date, and tells the nodes the load.
@@ -66,6 +68,8 @@ class Admission {
   absl::btree_map<AccessId, Node> nodes_;
   // Nodes repeat what was denied, and until they have, what comes free is kept from lower ranks.
   std::array<Time, raw(Priority::kNewcomer)> kept_until_;
+  capacity::TrunkReserve controls_{capacity::TrunkReserve::kForControls};
+  capacity::TrunkReserve newcomers_{capacity::TrunkReserve::kForNewcomers};
   Time awaited_since_;
   Time awaited_until_ = Time::min();
   bool waiting_ = false;
