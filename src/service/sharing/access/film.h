@@ -223,7 +223,6 @@ struct Film {
   std::vector<Viewer*> asking;  // whose requests wait for a server's answer
   // These began with no start, so each backlog is paid for only while it has its stream to itself.
   std::vector<ViewerId> catching_up;
-  Time crowd_starts_until{};  // on a stream that is too late for any new route
   absl::flat_hash_map<std::int64_t, int> clusters;  // playing viewers, by second of phase
   absl::flat_hash_map<std::int64_t, int> pauses;    // paused viewers, by `place_of` their position
   absl::btree_map<Reservation::Crowd, int> crowds;

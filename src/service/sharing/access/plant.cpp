@@ -149,8 +149,7 @@ void Plant::board(Viewer& viewer, Route route, Time now) {
   viewer.route = std::move(route);
 }
 
-bool Plant::is_catching_up(Film& film, Time now) {
-  if (now < film.crowd_starts_until) return true;
+bool Plant::is_catching_up(Film& film) {
   std::vector<ViewerId>& viewers = film.catching_up;
   while (!viewers.empty() && transport_.backlog(rider_of(viewers.back())) == ByteCount{}) {
     viewers.pop_back();

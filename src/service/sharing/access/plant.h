@@ -24,7 +24,7 @@ class Plant {
   void board(Viewer& viewer, Route route, Time now);
   // Whether one of the title's viewers needs its stream to itself, as its backlog has no other
   // lease. New routes could pass that one to a group.
-  bool is_catching_up(Film& film, Time now);
+  bool is_catching_up(Film& film);
   // Closes the streams that have no riders left. It ends each change, whether kept or undone.
   void sweep(Film& film, Time now);
   // Lets what is due finish, and gives up the rest of the viewer's route.

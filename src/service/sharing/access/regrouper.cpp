@@ -175,7 +175,7 @@ Time Regrouper::regroup(Film& film, Time now) {
   if (!pass.may_order) pass.next = film.order_after;
 
   supply_players(pass);
-  if (plant_.is_catching_up(film, now) || !route(pass)) keep_routes(pass);
+  if (plant_.is_catching_up(film) || !route(pass)) keep_routes(pass);
   plant_.sweep(film, now);
   supply_others(pass);
   hold(pass);

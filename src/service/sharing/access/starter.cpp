@@ -1,7 +1,6 @@
 #include "service/sharing/access/starter.h"
 
 #include "base/core/error.h"
-#include "service/sharing/access/crowd_start.h"
 #include "service/sharing/access/scans.h"
 #include "service/sharing/start.h"
 
@@ -218,24 +217,14 @@ Outcome Starter::attempt(Viewer& viewer, Terms terms, Time now) {
   viewer.request->start = {};
   viewer.request->awaits.clear();
   viewer.settle(now);
-  if (viewer.request->command.mode != Mode::kPlay) return stand(viewer, terms, now);
-  if (is_hurried(viewer, now) && is_one_of_a_crowd(viewer, now)) {
-    const Outcome outcome = play(viewer, terms, Lead::kWithACrowd, now);
-    if (outcome != Outcome::kNoRoom && outcome != Outcome::kNoStart) return outcome;
-  }
-  return play(viewer, terms, Lead::kAlone, now);
+  return viewer.request->command.mode == Mode::kPlay ? play(viewer, terms, now)
+                                                     : stand(viewer, terms, now);
 }
 
-Outcome Starter::play(Viewer& viewer, Terms terms, Lead lead, Time now) {
+Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   Film& film = *viewer.film;
   Request& request = *viewer.request;
   auto [picture, lacking] = start_of(viewer, now);
-  std::optional<CrowdStart> crowd;
-  if (lead == Lead::kWithACrowd) {
-    crowd = find_crowd_start(viewer, picture, lacking.hull().from, now);
-    if (!crowd) return Outcome::kNoStart;
-    picture = crowd->picture;
-  }
   Reader reader = regrouper_.reader_of(viewer, picture, std::move(lacking), now);
   // Memory that would be dear is still better than waiting for a server.
   if (request.delayed) reader.held_reach = std::max(reader.held_reach, price_.affordable(film) / 4);
@@ -246,20 +235,17 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Lead lead, Time now) {
   // Boxes flee from one strained node of a hub to the next, so there every backlog needs a start.
   const bool hurried = is_hurried(viewer, now) && (plant_.is_alone() || !plant_.is_strained());
   const bool keeps_more = request.command.in_hand.intersects(in_reach);
-  const bool stays_level = keeps_more || crowd || plant_.is_catching_up(film, now);
+  const bool stays_level = keeps_more || plant_.is_catching_up(film);
   Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
   Rate rise;
   std::optional<capacity::StartRate> rate;
   {
-    Band band = band_of(passenger);
-    if (crowd) band.least = std::min(band.least, crowd->stream);
-    Trial trial(plant_, viewer, band, now);
+    Trial trial(plant_, viewer, band_of(passenger), now);
     Route old = std::exchange(viewer.route, {});
     choose_route({&passenger, 1}, trial.timetable, {}, now);
     viewer.route = std::move(old);
-    const Time shared_until = crowd ? share_backlog(film, *crowd, passenger.route, now) : Time{};
     trial.add(passenger.route);
     const BlockIndex backlog = blocks_due(film, passenger.route, now);
     if (backlog > 0) {
@@ -296,7 +282,6 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Lead lead, Time now) {
       viewer.lacking = std::move(passenger.lacking);
       viewer.split_at = now;
       std::erase(film.catching_up, viewer.id);
-      film.crowd_starts_until = std::max(film.crowd_starts_until, shared_until);
       if (hurried && !rate) film.catching_up.push_back(viewer.id);
       conclude(viewer, Mode::kPlay, picture, now);
       return Outcome::kGranted;

@@ -42,9 +42,7 @@ class Starter {
  private:
   class Trial;
 
-  enum class Lead : std::uint8_t { kAlone, kWithACrowd };  // how a box is sent its first film
-
-  Outcome play(Viewer& viewer, Terms terms, Lead lead, Time now);
+  Outcome play(Viewer& viewer, Terms terms, Time now);
   Outcome stand(Viewer& viewer, Terms terms, Time now);
   void conclude(Viewer& viewer, Mode mode, Phase picture, Time now);
 
