@@ -48,6 +48,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Booking processor time](booking-processor-time.md)
 - [A late node does less](a-late-node-does-less.md)
 - [Nobody asks for film that is only late](nobody-asks-for-late-film.md)
+- [Failing over as a crowd](failing-over-as-a-crowd.md)
 - [A simulator with processors](a-simulator-with-processors.md)
 - [Types for rates and lengths](types-for-rates-and-lengths.md)
 - [A rate for each title](a-rate-for-each-title.md)
