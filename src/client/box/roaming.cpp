@@ -24,8 +24,6 @@ constexpr Duration kPromptAnswer = 100ms;
 constexpr Duration kTimeToBeHeard = 70ms;  // a beacon, or the answer to a Want
 constexpr Duration kTimeToResume = 600ms;  // for a stream's next block
 
-constexpr Duration kLongestLanding = 500ms;  // whatever a beacon says, since it is not signed
-
 constexpr Duration kSteadyBeacon = 700ms;
 // A node that keeps leaving the box to be rescued has not recovered, whatever it sends.
 constexpr Duration kRelapse = 3s;
@@ -87,11 +85,7 @@ bool Roaming::receive(Time now, Address from, const wire::Beacon& beacon) {
   }
   const bool testifies = witness_ && from == witness_->address && id == witness_->id &&
                          std::ranges::count(beacon.lost(), raw(current_->node().id)) > 0;
-  if (testifies && !current_->is_lost()) {
-    current_->note_lost(now);
-    const Duration spread = std::min<Duration>(beacon.landing_ms() * 1ms, kLongestLanding);
-    lands_at_ = now + to_duration(to_seconds(spread) * Random(session_, 2).unit());
-  }
+  if (testifies) current_->note_lost(now);
   Attachment* sender = attachment_at(from);
   if (sender == nullptr || id != sender->node().id) return testifies;
   has_heard_beacon_ = true;
@@ -132,9 +126,7 @@ void Roaming::advance(Time now, Condition condition) {
   call_witness(now);
 
   if (trial_) conclude(now, judge(now));
-  if (now >= lands_at_ || !can_wait_its_turn()) lands_at_ = kNever;
-  const bool may_try = !trial_ && lands_at_ == kNever && peers_.may_try(now);
-  if (const Cause why = cause(now); may_try && why != Cause::kNone) {
+  if (const Cause why = cause(now); !trial_ && why != Cause::kNone && peers_.may_try(now)) {
     begin_trial(now, why);
   }
   send_want(now, *current_);
@@ -146,7 +138,7 @@ void Roaming::advance(Time now, Condition condition) {
 Time Roaming::deadline() const {
   const bool may_call_witness = !is_quiet_ && current_->standby();
   const Time own = std::min(current_->want_due(), may_call_witness ? current_->quiet_at() : kNever);
-  if (!trial_) return std::min(own, lands_at_);
+  if (!trial_) return own;
   return std::min({own, trial_->candidate->want_due(), trial_->sample_at});
 }
 
@@ -196,7 +188,9 @@ void Roaming::begin_trial(Time now, Cause cause) {
   trial_ = {std::make_unique<Attachment>(now, node, command_, uplink_, jitter_, hears_multicast),
             cause, now};
   if (cause == Cause::kHome) trial_->candidate->poll_for_want_of_beacons();
-  if (cause == Cause::kFailure && can_wait_its_turn()) trial_->candidate->ask_as_one_of_a_crowd();
+  if (cause == Cause::kFailure && condition_.settled && !condition_.nearly_dry) {
+    trial_->candidate->ask_as_one_of_a_crowd();
+  }
   listen_to_beacons();
 }
 

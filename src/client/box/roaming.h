@@ -65,7 +65,6 @@ class Roaming {
   static bool is_by_choice(Cause cause) { return cause <= Cause::kPoorBeacon; }
   static bool has_fed(const Trial& trial);
 
-  bool can_wait_its_turn() const { return condition_.settled && !condition_.nearly_dry; }
   Cause cause(Time now) const;
   void call_witness(Time now);
   bool beacon_is_poor(Time now) const;
@@ -99,7 +98,6 @@ class Roaming {
   std::uint32_t hub_heeded_ = 0;
   bool is_quiet_ = false;        // the box's node, when it last looked
   std::optional<Node> witness_;  // a peer, whose beacon will say if the box's quiet node is dead
-  Time lands_at_ = kNever;       // its turn to ask that peer, while it waits for that
   bool has_heard_beacon_ = false;
   HomeWatch home_;
 

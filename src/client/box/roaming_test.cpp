@@ -67,28 +67,6 @@ TEST_F(Field, BoxesLeaveADeadNodeAsSoonAsItsServersHaveGivenItUp) {
   for (const Home& home : homes) EXPECT_EQ(home.moves(), 1);
 }
 
-TEST_F(Field, BoxesLandOverTheTimeThatTheirNewNodeAsksFor) {
-  for (Node& node : nodes) {
-    node.rewrite = [](Bytes& datagram) {
-      wire::Beacon beacon;
-      if (wire::kind_of(datagram) != wire::Kind::kBeacon) return;
-      wire::parse_framed(datagram, beacon);
-      beacon.set_landing_ms(450);
-      datagram = wire::framed(wire::Kind::kBeacon, beacon);
-    };
-  }
-  for (FrameIndex count = 0; count < 30; ++count) watch(options(), 2000 * count);
-  run(4s);
-  const auto moved = [&] { return std::ranges::count(homes, 1, &Home::moves); };
-  nodes[0].stopped = true;
-  run(550ms);
-  EXPECT_THAT(moved(), testing::AllOf(testing::Gt(5), testing::Lt(25)));
-  run(300ms);
-  EXPECT_EQ(moved(), 30);
-  run(3s);
-  for (const Home& home : homes) EXPECT_TRUE(home.unharmed());
-}
-
 TEST_F(Field, ABoxThatHearsOnlyItsNodesPeersForAMomentStays) {
   Home& home = watch(options());
   run(4s);

@@ -264,8 +264,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     straggler_.review(now, std::max(links_.lateness(), upstream_.backlog(now)),
                       who == Beacon::ShortOfTime::kThisNode && !links_.most_peers_are_late());
     if (beacon_.serving() && straggler_.stands_aside(now)) ++counters_["stood_aside"];
-    beacon_.announce(now, links_.count_up(), now >= retire_at_ || straggler_.stands_aside(now), who,
-                     sessions_.size());
+    beacon_.announce(now, links_.count_up(), now >= retire_at_ || straggler_.stands_aside(now),
+                     who);
     if (flash_) flash_->review(now);
     // After a hold-up, film that has fallen due looks spare until the sender has had its turn.
     if (lag < to_duration(sharing::kLead) / 2 && !links_.awaits_verdict()) buffer_.tidy(now);

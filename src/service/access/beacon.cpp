@@ -9,21 +9,9 @@ namespace {
 // How long the other servers' links may take after the first. Any that is still down has failed.
 constexpr Duration kSettle = std::chrono::milliseconds(300);
 
-// A node throws away a backlog of boxes' messages that lasts 100 ms, its own viewers' among them.
-// So guests who would make one are asked to come no faster than it answers them.
-Duration time_to_land(std::size_t guests) {
-  using namespace std::chrono_literals;
-  constexpr Duration kEachGuest = 90us;
-  constexpr Duration kHarmless = 50ms;
-  constexpr Duration kLongest = 450ms;  // a box has over a second of film left
-  const Duration time = kEachGuest * static_cast<std::int64_t>(guests);
-  return time < kHarmless ? Duration{} : std::min(time, kLongest);
-}
-
 }  // namespace
 
-void Beacon::announce(Time now, std::size_t servers_up, bool retired, ShortOfTime short_of_time,
-                      std::size_t sessions) {
+void Beacon::announce(Time now, std::size_t servers_up, bool retired, ShortOfTime short_of_time) {
   const std::size_t servers = directory_.servers.size();
   warm_at_ = std::min(warm_at_, now + warm_up_);
   // Losing the only server says nothing against this node, and no other would do better.
@@ -47,11 +35,6 @@ void Beacon::announce(Time now, std::size_t servers_up, bool retired, ShortOfTim
     const bool in_hub =
         entry != directory_.access_nodes.end() && entry->second.hub == self->second.hub;
     if (in_hub) beacon.add_lost(raw(peer));
-  }
-  if (!beacon.lost().empty()) {
-    // The peer is taken to have had as many boxes as this node, and to have dealt them out evenly.
-    const std::size_t survivors = std::max<std::size_t>(2, directory_.hub_of(node_).size()) - 1;
-    beacon.set_landing_ms(time_to_land(sessions / survivors) / std::chrono::milliseconds(1));
   }
   network_.send(self->second.beacon, wire::framed(wire::Kind::kBeacon, beacon));
 }

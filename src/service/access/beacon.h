@@ -19,8 +19,7 @@ class Beacon {
   enum class ShortOfTime : std::uint8_t { kNobody, kThisNode, kItsPeersToo };
 
   // `retired`: it has drained.
-  void announce(Time now, std::size_t servers_up, bool retired, ShortOfTime short_of_time,
-                std::size_t sessions);
+  void announce(Time now, std::size_t servers_up, bool retired, ShortOfTime short_of_time);
   // Back to starting, as after a pause.
   void restart() {
     reached_at_ = kNever;
