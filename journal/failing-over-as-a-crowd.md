@@ -18,7 +18,6 @@ So no one cure would do. The aim was to begin sooner, to do less for each guest,
 | A rush puts off regroupings that only tidy up, and the reports of its guests' places | By the code, a guest could cause four regroupings in its first 1.5 s |
 | A try reads only the streams, feeds and holds within the viewer's reach | It copied and booked all the title's streams twice, sorted all its feeds, and asked the sender about every viewer. Listing the sources fell from 13% of the thread to 5% |
 | A guest's line keeps no room for a node that is known to be dead | Its trains were cut from 43 packets to 16 for 2.2 s. This was not measured |
-| The beacon asks a large crowd to spread its first Wants | See below |
 
 ## Figures
 
@@ -31,7 +30,11 @@ The changes within a row were not run apart.
 | Cheaper tries, regrouping put off, and slower repeats | 3,000 | 0.98 s, 1.84 s | 8 |
 | And the servers' word, batches, and the fewest messages | 3,000 | 0.44 s, 0.96 s | 0 |
 | The same | 4,375 | 1.42 s, 3.38 s | 10,567: a collapse |
-ROWS
+| With lanes, on 16 cores, still with no refusals for want of time | 4,375 | 0.61 s, 1.17 s | 0 |
+| And the first Wants spread over 0.4 s | 4,375 | 0.61 s, 1.16 s | 0 |
+| That, amid 6,000 rewinds | 4,375 | 0.75 s, 1.65 s | 15 |
+
+The aim was 1 s at p99, so it is missed. Nothing was run at 6 Mbit/s. With the refusals on, the busy machine admitted only 2,800 to 6,900 of the 8,750.
 
 Simulated with unlimited processors, the servers' word takes 4,375 guests from 555 ms to 349 ms at the median, and from 635 ms to 446 ms at p99.
 
@@ -39,6 +42,9 @@ Simulated with unlimited processors, the servers' word takes 4,375 guests from 5
 
 On a late node the moves came in waves, at 0.45, 0.9, 1.4 and 2.3 s, and its socket reported 5,200 lost reads. We took that for a full buffer. It was the node's own rule: a backlog of boxes' messages
 that lasts 100 ms is skipped, and the node says that it is busy. Its guests then wait 0.5 s, and 1 s, to ask again. The beacon's verdict had made this worse, since all boxes hear it in the same instant.
+
+The commit "Spread a neighborhood's first requests over the time that they take" has the beacon ask for 90 µs a guest. It gained nothing in the one pair of runs above, and was taken out.
+The next thing to try is that a guest who has had no answer at all repeats itself every 250 ms, however busy the node is. In the one simulation below, that left one viewer late for two.
 
 What is skipped includes the controls and repair requests of the node's own viewers. That may be why a kill has sometimes stalled viewers of a Friday's other nodes, but it is a guess:
 the one whole run of friday-thin that we could study had no stall.
@@ -94,3 +100,6 @@ So 32 quiet cores should need about four minutes. That is arithmetic: it has not
 |---|---|---|
 | `node-dies-in-a-storm-on-full-servers`: seed 9 came to stall one guest for 82 ms. Seeds 11 to 58 that fail | 1 | 1 |
 | Evening 880027 came to fail. Seeds 1 to 32 of its scenario that fail | 8 | 4 |
+
+`Overload.ExpectedToFailPeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm` passed after these changes, and we took its mark off. That was chance: it failed again with the next changes, and the mark is back.
+Two viewers resume 5.1 and 5.3 s after the kill. One suspect is that a starved picture's renewal queues as a control, behind the storm's.
