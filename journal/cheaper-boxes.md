@@ -39,7 +39,7 @@ In all, in µs for each viewer-second, from single runs:
 | 6 Mbit/s | 920 to 1,000 | 640 to 770 | 535 |
 | 60 kbit/s, in the same run | 107 | 86 | |
 
-So they are still over three times their roofline. Three alternating pairs of runs were spoilt by the machine's other work, in which both programs refused half of their viewers or more.
+Hosts of 660 boxes, a tenth of which checked every byte, took 365. The full check is still over three times its roofline. Three alternating pairs of runs were spoilt by the machine's other work, in which both programs refused half of their viewers or more.
 
 No check is weaker. A test holds a train's reassembly to that of its packets one by one, and another flips a bit in each byte of the pattern.
 The simulator still delivers single packets, through the same code, so no seed changed.

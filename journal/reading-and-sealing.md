@@ -16,7 +16,8 @@ Huge pages [had lost before](paying-for-pacing.md), because their first touch ca
 Sealing in place at first cost 3% *more*, while the pattern was still written 16 bytes at a time.
 
 Eight servers had carried 1,720 to 1,770 viewers a core here. With the first three changes they carried 1,940. With [lanes](lanes.md) too they carried 2,210 in a disturbed run, and 2,660 in one where boxes lost almost nothing.
-The aim is **not shown to be met**. Each has only 230 streams here, and so wakes for little. One server alone sent 1,900 to 2,000 streams on 0.71 cores, twice, which is about 2,900 viewers a core. We did not reach 3,750 streams: the server had room, but its one access node refused the rest. We had given that node only a second of buffer for each viewer, which is the likely cause.
+The aim is **not shown to be met**. Each has only 230 streams here, and so wakes for little. One server alone sent 3,420 streams to 3,945 viewers on 1.33 cores, which is 2,970 viewers a core, with every promise kept. Its head took 0.62 of that. We did not offer it 3,750 streams.
+Two earlier tries stopped at 2,000, because we had given the access node only a second of buffer for each viewer.
 
 A server's answer to an ask walks all of that node's streams of the title. With one server and one node that was 6% of it, and it grows with the square of a title's streams.
 
@@ -25,7 +26,7 @@ A server's answer to an ask walks all of that node's streams of the title. With 
 The kernel's copy was 56% of the workers. It is faster from huge pages, which come as a few long pieces, so the servers' change was this side's largest gain too. A network card would not show it.
 The pool's tree of free memory took 6.5%, since it lies within cold blocks, and reading each header 3.5%. Now a rested block goes to the next of its size, and a train's headers are only compared with its first.
 
-The workers went from 187 to 210 µs a viewer-second to 150 with the servers' pages, and to 123 to 142 with the rest. The copy is now under half, and the remainder is waking and system calls.
+The workers went from 187 to 210 µs a viewer-second to 150 with the servers' pages, and to 123 to 142 with the rest, or 109 at 3,900 viewers. The copy is now under half, and the remainder is waking and system calls.
 
 We did not build the model's reader, which takes 32 trains a call into slabs with no peek. A block must lie in one piece to be lent, mended and written to flash.
 From a slab that takes a second copy: 14 and 13 µs a block, against 20 for one copy into place. Seven peeks cost about the difference.
