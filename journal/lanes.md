@@ -67,6 +67,9 @@ Any change in the order of sends draws every simulation's losses afresh. Fresh s
 
 The pinned seeds that now fail stay as expected failures, and the next seeds that pass guard the old cures.
 
+Later changes of policy turned some of those back, so the evenings 830150 and 850991 are now kept as scenarios too, whose ranges of seeds show their bugs whatever the order of sends.
+With three lanes forced, 55 of the 56 scenarios of old bugs keep their promises. `starts-outran-their-server` breaks `refusal` once, which was not traced.
+
 We traced `lone-node-heals-late`. A node that has cut itself to a dozen streams sends slowly, and is asked for 10 to 30% of its packets, which fails trials that added next to no padding.
 Excusing a trial that added less than was lost gave 7 of 64, which is no cure, so it was left out.
 

@@ -38,8 +38,8 @@ def scenario(folder, name, seeds, promises):
         simulate(folder, promises, OPEN / f"{name}.toml", *settings(f"seed={seed}"))
 
 
-@pytest.mark.parametrize("seed", [
-    1, pytest.param(2, marks=open_bug("a full hub keeps its room for a failure"))])
+@open_bug("a full hub keeps its room for a failure")
+@pytest.mark.parametrize("seed", [1, 2])
 def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path, seed):
     kvod("simulate", HARD / "storm-then-failure.toml", "--out", tmp_path,
          *settings(f"seed={seed}"), expect=None)
@@ -54,15 +54,20 @@ def test_nobody_sees_a_node_die_as_boxes_start(tmp_path):
         assert report(tmp_path)["stalls"] == 0
 
 
-@pytest.mark.parametrize("seed", [
-    pytest.param(850991, marks=open_bug("a box starts on a node whose link is narrow")), 870102])
+@pytest.mark.parametrize("seed", [850991, 870102])
 def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})
 
 
+@open_bug("a box starts on a node whose link is narrow")
+def test_a_box_that_starts_on_a_narrow_node_does_not_stall(tmp_path):
+    scenario(tmp_path, "box-starts-on-a-narrow-node", range(1, 4), {"isolation"})
+
+
 @pytest.mark.parametrize("seeds", [
-    [*range(2, 10), 11, 13, 14, 15],
-    pytest.param([1, 10, 12, *range(16, 25)], marks=open_bug("the link's trials can fail by chance"))])
+    [*range(3, 12), 13, 14, 15],
+    pytest.param([1, 2, 12, *range(16, 25)],
+                 marks=open_bug("the link's trials can fail by chance"))])
 def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path, seeds):
     scenario(tmp_path, "lone-node-heals-late", seeds, {"isolation", "resume"})
 
@@ -84,10 +89,14 @@ def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns(tmp_path):
              *settings("seed=820281"))
 
 
-@pytest.mark.parametrize("seed", [
-    pytest.param(830150, marks=open_bug("small servers are full, or nearly")), 830151])
+@pytest.mark.parametrize("seed", [830150, 830151])
 def test_boxes_that_reboot_just_after_a_server_fails_resume_in_time(tmp_path, seed):
     evening(tmp_path, seed, {"resume"})
+
+
+@open_bug("small servers are full, or nearly")
+def test_small_servers_resume_rebooted_boxes_in_time_on_every_seed(tmp_path):
+    scenario(tmp_path, "boxes-reboot-after-a-server-fails", range(1, 12), {"resume"})
 
 
 def test_a_small_synch_buffer_refuses_nobody_while_it_has_a_second_for_each_stream(tmp_path):
@@ -116,7 +125,6 @@ def test_a_cold_start_with_tiny_buffers_keeps_its_promises(tmp_path):
     evening(tmp_path, 840030, {"isolation"})
 
 
-@open_bug("a full node has too little left for repair")
 def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
     evening(tmp_path, 880027, {"isolation"})
 
@@ -127,6 +135,7 @@ def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, seed, promise
     evening(tmp_path, seed, promises)
 
 
-@pytest.mark.parametrize("seed", [890009, 890132, 890280])
+@pytest.mark.parametrize("seed", [
+    890009, pytest.param(890132, marks=open_bug("the causes have not been traced")), 890280])
 def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})

@@ -145,14 +145,7 @@ TEST_P(NodeDiesInAStorm, AndPicturesGoBeforeTheControlsThatWereWaiting) {
   EXPECT_TRUE(verdict.passed()) << verdict.to_string();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, NodeDiesInAStorm, testing::Values(1, 2, 3, 4, 5, 6, 7, 8, 10, 11));
-
-TEST(FullServers, ExpectedToFailNoGuestStallsLongAfterItHasLanded) {
-  const Verdict verdict = verdict_of_a_death_in_a_storm(9);
-  const auto stalls = verdict.counts[raw(Promise::kIsolation)];
-  EXPECT_EQ(verdict.broken(), stalls) << verdict.to_string();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stalls, 0), "stalls");
-}
+INSTANTIATE_TEST_SUITE_P(Seed, NodeDiesInAStorm, testing::Range(1, 12));
 
 class NodeOfAPairDiesInAStorm : public testing::TestWithParam<int> {};
 
