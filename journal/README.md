@@ -20,6 +20,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Routes in few pieces](routes-in-few-pieces.md)
 - [Sharing decay](sharing-decay.md)
 - [Storms](storms.md)
+- [Start-over: titles that grow, and recording them](start-over.md)
 - [What to compare the headline with](baselines.md)
 
 ## Capacity and admission

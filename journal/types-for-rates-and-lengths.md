@@ -34,12 +34,6 @@ or lost a length: up to 1.3% more at an access node, and up to 1.5% less at a se
 - `Admission::take_census` adds rates in a hash map's order. That is exact for whole streams, and will not replay with fractions.
 - The request queue lets a small title pass a large one that waits for a server.
 
-## Left for growing titles
+## Growing titles
 
-- `Extent::end` is a frame. It must become a frame or a `Phase`, and `last`, `clamp`, `length`, `blocks` and `block_from` must then take the time.
-- `Extent::first` is always 0. Ranges of blocks, the wire and the stored formats assume so.
-- Nothing refreshes an owner's extent when a recording is extended or stopped. The owners are `sharing::Film`, a server's `Schedule`, the `Sender`,
-  the gateway's `PlayerSession`, and whatever copies a whole `Title`: the box's `Playback`, the HLS and RTSP sessions, `watch` and a fill of flash.
-- Three sizes are worked out once from the length: `Steering::received_`, `ClientBuffer::lead_`, and the keeper's sums of whole and retained titles.
-- `block_from` also turns durations into blocks, and caps them at the title's length. For a young recording that cap is too low.
-- Reaching the last block means both that a stream lasts and that a film is over (`Film::reaches_end`, `Stream::advance`, the box's `Playout`).
+[Start-over](start-over.md) added them, with far fewer changes than this page had expected.

@@ -62,6 +62,31 @@ TEST_F(Live, ThoseAtTheEdgeSeeTheProgrammeToItsEnd) {
   EXPECT_EQ(home.box.live_edge(now), std::nullopt);
 }
 
+TEST_F(Live, ViewersFollowARecordingThatIsExtendedAndThenStopped) {
+  const auto set_length = [&](Seconds length) {
+    Title title = *directory.find(access::test::kFilm);
+    title.timeline.extent.end = kTimeline.frame_at(length);
+    directory.put(title);
+  };
+  put_on_air(60);
+  set_length(72);
+  std::vector<const Home*> viewers;
+  for (const FrameIndex frame : {kLiveEdge, kLiveEdge, kTimeline.frame_at(45)}) {
+    viewers.push_back(&watch(options(), frame));
+  }
+  run(2s);
+  set_length(600);
+  run(28s);
+  set_length(92);
+  run(25s);
+  for (const Home* home : viewers) {
+    EXPECT_EQ(home->frames.back().second, kTimeline.frame_at(92) - 1);
+    EXPECT_EQ(home->ending, CloseReason::kEnd);
+    EXPECT_TRUE(home->unharmed());
+    EXPECT_EQ(home->box.counters().fetches, 0);
+  }
+}
+
 TEST_F(Live, AProgrammeThatHasNotBegunIsRefusedForNow) {
   put_on_air(-60);
   const Home& home = watch(options(), kLiveEdge);

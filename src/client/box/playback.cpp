@@ -149,11 +149,34 @@ void Playback::receive(Time now, Address from, const wire::Status& status) {
   if (!breaker_.resting() && (grant(now, status.granted()) || feeds_afresh)) {
     intake_.restart(now);
   }
+  if (status.frames() != 0 && !status.out_of_touch()) resize(now, status.frames());
   if (status.has_line()) line_ = status.line();
   if (!status.ticket().empty()) take_grant(now, status.ticket());
   if (stage_ == Stage::kAsking && !ticket_.empty() && status.key().size() == title_.key.size()) {
     admit(now, status);
   }
+}
+
+void Playback::resize(Time now, FrameIndex end) {
+  Timeline resized = title_.timeline;
+  resized.extent.end = end;
+  if (!resized.extent.live_since || resized == title_.timeline || !resized.is_sound() ||
+      end <= playout_.next()) {
+    return;
+  }
+  title_.timeline = resized;
+  // A crowd is spread out, and begins once the servers too must have heard.
+  constexpr std::chrono::milliseconds kSoonest{500};
+  constexpr std::uint64_t kSpreadMs = 3500;
+  renew_at_ = now + kSoonest + std::chrono::milliseconds(id_ % kSpreadMs);
+  if (admitted()) tell_of_live_edge(now);
+}
+
+void Playback::tell_of_live_edge(Time now) {
+  const Timeline& timeline = title_.timeline;
+  if (!timeline.extent.live_since) return;
+  observer_.is_live(now, timeline.frame_at(timeline.live_edge(exact_date(now))),
+                    timeline.extent.end);
 }
 
 void Playback::take_grant(Time now, const std::string& grant) {
@@ -210,6 +233,7 @@ void Playback::admit(Time now, const wire::Status& status) {
   refusal_.reset();
   std::ranges::copy(status.key(), title_.key.begin());
   observer_.granted(now, ticket_);
+  tell_of_live_edge(now);
   observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
   keeper_.admitted(now, playout_.next());
   if (!options_.owner_proves_play || entry_ == Entry::kReopened) go_on_record(now);
@@ -295,7 +319,7 @@ void Playback::keep(Time now, const wire::BlockRef& block) {
   thread_local Bytes plaintext;  // saves each of thousands of boxes an allocation for each block
   if (!options_.opens_blocks) {
     plaintext.clear();
-  } else if (!media::unseal(title_.key, *block, plaintext)) {
+  } else if (!media::unseal(title_, *block, plaintext)) {
     ++counters_.malformed;
     return;
   }
@@ -427,12 +451,15 @@ wire::Tally Playback::tally() const {
 }
 
 auth::WallTime Playback::date(Time now) const {
-  const auto since_1970 = std::chrono::milliseconds(saver_.clock().date_of(now));
-  return auth::WallTime(std::chrono::floor<std::chrono::seconds>(since_1970));
+  return std::chrono::floor<std::chrono::seconds>(exact_date(now));
+}
+
+Date Playback::exact_date(Time now) const {
+  return Date(std::chrono::milliseconds(saver_.clock().date_of(now)));
 }
 
 std::optional<FrameIndex> Playback::live_edge(Time now) const {
-  const Date date{std::chrono::milliseconds(saver_.clock().date_of(now))};
+  const Date date = exact_date(now);
   if (!title_.timeline.is_growing(date)) return std::nullopt;
   return title_.timeline.last_playable(date);
 }

@@ -93,6 +93,9 @@ class Playback {
   void receive(Time now, const wire::Recalled& recalled);
   void receive(Time now, Address from, const wire::Status& status);
   bool stop(Time now, const wire::Status& status);
+  void resize(Time now, FrameIndex end);
+  void tell_of_live_edge(Time now);
+  Date exact_date(Time now) const;
   void take_grant(Time now, const std::string& grant);
   void go_on_record(Time now);
   void follow_roaming(Time now);
@@ -173,7 +176,8 @@ class Playback {
   std::uint32_t current_number_ = 0;
   WaitingCommands waiting_;
   Time withhold_until_{};
-  Time pressed_at_{};  // or admitted
+  Time renew_at_ = kNever;  // so that its node feeds it to the title's new end
+  Time pressed_at_{};       // or admitted
 
   std::int64_t began_ms_;
   Time now_;

@@ -302,7 +302,8 @@ void Playback::follow_playout(Time now) {
     start_over(now, {.frame = playout_.next(), .automatic = true});
   }
   const bool playing = playout_.phase() == Phase::kPlaying;
-  if (playing && waiting_.empty() && node_is_astray(now)) {
+  if (playing && waiting_.empty() && (now >= renew_at_ || node_is_astray(now))) {
+    if (now >= renew_at_) renew_at_ = kNever;
     // Playing afresh, as far as the node can tell, sets it right. The viewer sees nothing of it.
     current_number_ = demand(now);
     intake_.count_afresh();

@@ -171,6 +171,7 @@ void PlayerSession::tell(const settop::Notice& notice) {
     order_.grant.clear();
     return tune_in();
   }
+  if (notice.live && timeline_) timeline_->extent.end = notice.live->end;
   if (notice.kind == kAdmitted) {
     stage_ = Stage::kOpen;
     recall_place_to_spare();

@@ -51,8 +51,9 @@ std::string Url::parameter(const std::string& name) const {
 
 std::optional<Cue> Cue::of(const Url& url) {
   const std::string text = url.parameter("start");
-  const Cue cue{url.query.contains("start"), settop::parse_clock(text)};
-  return !cue.is_given || cue.time || text == "saved" ? std::optional(cue) : std::nullopt;
+  const Cue cue{url.query.contains("start"), settop::parse_clock(text), text == "live"};
+  return !cue.is_given || cue.time || cue.is_live || text == "saved" ? std::optional(cue)
+                                                                     : std::nullopt;
 }
 
 }  // namespace kvod::gateway

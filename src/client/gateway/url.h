@@ -21,10 +21,12 @@ struct Url {
 
 // Where the `start` of a URL asks for the film to begin.
 struct Cue {
-  static constexpr const char* kUsage = "start takes a time, such as 90 or 1:30, or the word saved";
+  static constexpr const char* kUsage =
+      "start takes a time, such as 90 or 1:30, or the word saved or live";
 
   bool is_given = false;
-  std::optional<Seconds> time;  // with none, the saved place
+  std::optional<Seconds> time;  // with none, the saved place or the live edge
+  bool is_live = false;
 
   static std::optional<Cue> of(const Url& url);  // empty if it is malformed
 };

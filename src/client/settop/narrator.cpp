@@ -57,13 +57,25 @@ void Narrator::admitted(Time, const Title& title, FrameIndex frame,
                         std::span<const FrameIndex> bookmarks, AccessId node) {
   title_ = title;
   shown_ = frame;
+  is_open_ = true;
   screen_.tune(title);
   screen_.tell({.kind = Kind::kAdmitted,
                 .text = fmt::format("Playing from {} of {}, through access node {}", clock(frame),
                                     clock(title_.timeline.extent.end), raw(node)),
                 .frame = frame,
                 .bookmarks = {bookmarks.begin(), bookmarks.end()},
-                .others = std::exchange(others_, {})});
+                .others = std::exchange(others_, {}),
+                .live = std::exchange(live_, std::nullopt)});
+}
+
+void Narrator::is_live(Time, FrameIndex edge, FrameIndex end) {
+  live_ = {edge, end};
+  if (!is_open_) return;
+  title_.timeline.extent.end = end;
+  screen_.tell({.kind = Kind::kResized,
+                .text = "The programme now ends at " + clock(end),
+                .frame = shown_,
+                .live = std::exchange(live_, std::nullopt)});
 }
 
 void Narrator::refused_with(Time, box::Refusal code, std::string_view reason) {
@@ -90,6 +102,7 @@ void Narrator::token_rejected(Time) {
 }
 
 void Narrator::closed(Time, box::CloseReason reason) {
+  is_open_ = false;
   screen_.tell(
       {.kind = Kind::kClosed, .text = words_for(reason), .frame = shown_, .close_reason = reason});
 }

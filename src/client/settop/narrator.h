@@ -17,6 +17,7 @@ class Narrator final : public box::Observer {
   bool inspect(const wire::BlockName& name, ByteView plaintext) override;
   void admitted(Time now, const Title& title, FrameIndex frame,
                 std::span<const FrameIndex> bookmarks, AccessId node) override;
+  void is_live(Time now, FrameIndex edge, FrameIndex end) override;
   void refused_with(Time now, box::Refusal code, std::string_view reason) override;
   void granted(Time now, const std::string& grant) override;
   void reached_end(Time now) override;
@@ -45,6 +46,8 @@ class Narrator final : public box::Observer {
   Title title_;
   std::vector<box::ScreenPlace> others_;
   FrameIndex shown_ = 0;
+  std::optional<Notice::Live> live_;  // for the notice of admission
+  bool is_open_ = false;
   std::map<std::uint64_t, Notice> saves_;  // what to say of each once it is acknowledged
 };
 

@@ -55,7 +55,7 @@ Press parse_with_amount(const std::string& name, const std::string& amount) {
   }
   throw UsageError(
       "the remote has: play, pause, scan SPEED, skip SECONDS, jump FRAME, goto TIME, bookmark, "
-      "unbookmark FRAME, quit");
+      "unbookmark FRAME, live, quit");
 }
 
 }  // namespace
@@ -68,6 +68,7 @@ Press Press::parse(std::string_view line) {
     if (words[0] == "play") return {Button::kPlay};
     if (words[0] == "pause") return {Button::kPause};
     if (words[0] == "bookmark") return {Button::kBookmark};
+    if (words[0] == "live") return {Button::kLive};
     if (words[0] == "quit") return {Button::kQuit};
   }
   return parse_with_amount(words.empty() ? "" : words[0], words.size() == 2 ? words[1] : "");

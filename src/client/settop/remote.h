@@ -20,6 +20,7 @@ struct Press {
     kBookmark,
     kQuit,
     kUnbookmark,  // a frame
+    kLive,
   };
 
   Button button = Button::kPlay;

@@ -13,6 +13,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Notice::Kind, {{Notice::Kind::kAdmitted, "admitted"
                                             {Notice::Kind::kGap, "gap"},
                                             {Notice::Kind::kStall, "stall"},
                                             {Notice::Kind::kWaiting, "waiting"},
+                                            {Notice::Kind::kResized, "resized"},
                                             {Notice::Kind::kInterrupted, "interrupted"},
                                             {Notice::Kind::kSaved, "saved"},
                                             {Notice::Kind::kBookmarked, "bookmarked"},
@@ -36,6 +37,7 @@ std::string Notice::to_json() const {
   }
   if (kind == Kind::kRefused) json["may_pass"] = may_pass();
   if (kind == Kind::kScanning) json["speed"] = speed;
+  if (live) json.update({{"live_edge", live->edge}, {"frames", live->end}});
   if (automatic) json["automatic"] = true;
   if (kind == Kind::kGap) json["count"] = count;
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

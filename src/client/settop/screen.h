@@ -28,6 +28,11 @@ struct Notice {
     kTokenRejected,
     kEnded,  // a box that waits at the film's end has got there
     kWaiting,
+    kResized,  // the recording has been extended or stopped
+  };
+  struct Live {
+    FrameIndex edge = 0;  // moves on at normal speed, also beyond the end
+    FrameIndex end = 0;
   };
 
   Kind kind{};
@@ -40,6 +45,7 @@ struct Notice {
   std::optional<box::CloseReason> close_reason;
   bool automatic = false;                // of an effect: the viewer pressed nothing
   std::vector<box::ScreenPlace> others;  // on admission after a resume
+  std::optional<Live> live;              // of a live edition: on admission, and when it is resized
 
   bool may_pass() const;  // of a refusal: the same request may succeed later
   std::string to_json() const;

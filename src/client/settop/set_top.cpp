@@ -137,6 +137,9 @@ void SetTop::press(Time now, Press press) {
     case Button::kGoto:
       if (const Title* title = box_.title()) box_.jump(now, title->timeline.frame_at(press.amount));
       break;
+    case Button::kLive:
+      if (box_.live_edge(now)) box_.jump(now, box::kLiveEdge);
+      break;
     case Button::kBookmark:
       box_.bookmark(now);
       break;

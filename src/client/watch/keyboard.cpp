@@ -39,6 +39,7 @@ std::optional<settop::Press> press_for(std::string_view key, box::State state, i
   if (key == "r") return {{Button::kScan, faster(speed, -1)}};
   if (key == "f") return {{Button::kScan, faster(speed, 1)}};
   if (key == "b") return {{Button::kBookmark}};
+  if (key == "l") return {{Button::kLive}};
   if (key == "q") return {{Button::kQuit}};
   if (key.size() == 1 && key[0] >= '0' && key[0] <= '9') {
     return {{Button::kGoto, film_length * (key[0] - '0') / 10}};

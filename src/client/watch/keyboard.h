@@ -14,7 +14,7 @@ namespace kvod::watch {
 
 inline constexpr std::string_view kKeyHelp =
     "space pause/play   left/right 10 s   down/up 1 min   r/f rewind/forward (again: faster)\n"
-    "0-9 tenths of the film   b bookmark   a next audio track   q quit";
+    "0-9 tenths of the film   l live   b bookmark   a next audio track   q quit";
 
 // With room for the longest token. A longer line is handed on cut, but still longer than this.
 inline constexpr std::size_t kLongestLine = 1024;

@@ -28,13 +28,14 @@ Share between(double from, double to, const Share& whole) {
 
 void pack(const Film& film, const Recipe& recipe, const Title& title, double stream_kbps,
           const std::filesystem::path& asset, const Share& progress) {
-  Packer packer(title, recipe, stream_kbps, asset);
+  media::AssetWriter writer(asset, title.id, title.key);
+  Packer packer(title, recipe, stream_kbps, std::bind_front(&media::AssetWriter::add, &writer));
   Framer framer(film, recipe);
   while (const std::optional<media::ts::Frame> frame = framer.next()) {
     packer.add(*frame);
     progress(packer.packed() / film.length);
   }
-  packer.finish();
+  writer.finish(packer.finish());
 }
 
 // Each try has a key of its own, so that no nonce is ever used twice.

@@ -46,6 +46,7 @@ class AssetFolder {
   std::shared_ptr<const AssetIndex> index_of(TitleId title) const;
   std::vector<TitleId> whole_films() const;
   std::set<TitleId> list() const;  // partial ones too, and those of which only attachments are left
+  std::vector<std::filesystem::path> files() const;  // of any kind
   Condition condition() const;
   Census census() const;
 
@@ -83,7 +84,6 @@ class AssetFolder {
   void prepare();
   std::filesystem::path attached_path(TitleId title) const;
   std::optional<ServerId> other_owner() const;
-  std::vector<std::filesystem::path> files() const;
   std::string lack_of_room(std::uint64_t bytes) const;
   void take_up(TitleId title);
   void examine(TitleId title, const IndexRef& index, File::Mode mode,

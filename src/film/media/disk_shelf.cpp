@@ -26,17 +26,27 @@ bool DiskShelf::awaits(const wire::BlockName& name) const {
   return name.index >= title->timeline.blocks_stored(date);
 }
 
-void DiskShelf::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
-  const auto answer = [this, done = std::move(done)](wire::BlockRef block) {
-    post_([alive = std::weak_ptr(alive_), done, block = std::move(block)](Time now) {
-      if (!alive.expired()) done(now, block);
-    });
-  };
+void DiskShelf::read(wire::BlockName name, Done done) {
+  if (generated_.find(name.title) == nullptr) {
+    return read_aside(name.title, [this, name] { return assets_.read(name); }, std::move(done));
+  }
   // Waking a thread would cost about as much as making the block.
-  if (generated_.find(name.title) != nullptr) return answer(generated_.make_block(name));
-  const bool queued =
-      pool_.submit(name.title, [this, name, answer] { answer(assets_.read(name)); });
-  if (!queued) answer(nullptr);
+  const Title* listed = directory_.find(name.title);
+  answer(std::move(done),
+         generated_.make_block(name, listed != nullptr ? sealing_of(*listed) : Sealing::kByName));
+}
+
+void DiskShelf::read_aside(TitleId title, std::function<wire::BlockRef()> read, Done done) {
+  if (!pool_.submit(title, [this, read = std::move(read), done] { answer(done, read()); })) {
+    answer(std::move(done), nullptr);
+  }
+}
+
+void DiskShelf::answer(Done done, wire::BlockRef block) const {
+  post_(
+      [alive = std::weak_ptr(alive_), done = std::move(done), block = std::move(block)](Time now) {
+        if (!alive.expired()) done(now, block);
+      });
 }
 
 }  // namespace kvod::media

@@ -16,6 +16,7 @@ class DiskShelf final : public Shelf {
  public:
   // Runs a task on the thread that uses the shelf. Called from any thread.
   using Post = std::function<void(std::function<void(Time)>)>;
+  using Done = std::function<void(Time, wire::BlockRef)>;
 
   // Keeps the references. Once it is destroyed, no more answers are given.
   DiskShelf(ServerId self, const Directory& directory, AssetFolder& assets,
@@ -25,9 +26,13 @@ class DiskShelf final : public Shelf {
 
   bool holds(TitleId title) const override;
   bool awaits(const wire::BlockName& name) const override;
-  void read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) override;
+  void read(wire::BlockName name, Done done) override;
+  // Calls `read` on one of the threads that read files.
+  void read_aside(TitleId title, std::function<wire::BlockRef()> read, Done done);
 
  private:
+  void answer(Done done, wire::BlockRef block) const;
+
   ServerId self_;
   const Directory& directory_;
   AssetFolder& assets_;

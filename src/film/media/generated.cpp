@@ -102,6 +102,11 @@ const Title* GeneratedCatalog::find(TitleId id) const {
 
 wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
   const Title* title = find(name.title);
+  return title != nullptr ? make_block(name, sealing_of(*title)) : nullptr;
+}
+
+wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name, Sealing sealing) const {
+  const Title* title = find(name.title);
   if (title == nullptr || name.index < 0 || name.index >= title->timeline.blocks()) return nullptr;
   const FrameIndex first = title->timeline.first_frame(name.index);
   const FrameIndex count = std::min<FrameIndex>(
@@ -110,7 +115,9 @@ wire::BlockRef GeneratedCatalog::make_block(wire::BlockName name) const {
   std::array<std::size_t, kFramesPerBlock> sizes{};
   for (FrameIndex i = 0; i < count; ++i) sizes[i] = frame_bytes(*title, first + i);
   const auto frames = std::span(sizes).first(count);
-  Sealer sealer(title->key, name, Frames::plaintext_bytes(frames));
+  // A name only ever has these contents, and every server must make the same bytes of them.
+  const auto salt = sealing == Sealing::kSalted ? std::optional(Salt{}) : std::nullopt;
+  Sealer sealer(title->key, name, Frames::plaintext_bytes(frames), salt);
   alignas(Pattern::kLineBytes) std::array<std::uint8_t, kPieceBytes> piece;
   Frames::lay_out(frames, piece);
   sealer.add(std::span(piece).first(Frames::table_bytes(count)));

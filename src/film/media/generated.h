@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/core/title.h"
-#include "protocol/wire/block.h"
+#include "film/media/seal.h"
 
 namespace kvod::media {
 
@@ -40,6 +40,8 @@ class GeneratedCatalog {
   // Sealed and ready for the wire, or null if there is no such block. The payload of the play
   // track, frame tables included, comes to exactly the title's rate.
   wire::BlockRef make_block(wire::BlockName name) const;
+  // For a film that the store has put on the air.
+  wire::BlockRef make_block(wire::BlockName name, Sealing sealing) const;
 
   // Whether `bytes` are that frame of that title, whole. A scan picture is its block's first frame.
   bool verify_frame(TitleId title, FrameIndex frame, ByteView bytes) const;

@@ -1,5 +1,8 @@
 #include "film/media/seal.h"
 
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
@@ -36,20 +39,50 @@ void prefetch_beyond(const wire::Block& block, std::size_t slot) {
   prefetch(datagram.data(), datagram.size());
 }
 
+Key key_of_block(const Key& key, const std::optional<Salt>& salt) {
+  if (!salt) return key;
+  Key own;
+  ensure(HMAC(EVP_sha256(), key.data(), key.size(), salt->data(), salt->size(), own.data(),
+              nullptr) != nullptr,
+         "a key can be derived");
+  return own;
+}
+
+// Bytes of the payloads, which may lie across two packets.
+template <typename Array>
+Array read_at(const wire::Block& block, std::size_t at) {
+  const std::size_t payload = block.shape().payload();
+  Array bytes;
+  for (std::uint8_t& byte : bytes) {
+    byte = block.payload(at / payload)[at % payload];
+    ++at;
+  }
+  return bytes;
+}
+
 }  // namespace
 
-wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext) {
-  Sealer sealer(key, name, plaintext.size());
+Salt draw_salt() {
+  Salt salt;
+  ensure(RAND_bytes(salt.data(), salt.size()) == 1, "the system has randomness");
+  return salt;
+}
+
+wire::BlockRef seal(const Key& key, wire::BlockName name, ByteView plaintext,
+                    const std::optional<Salt>& salt) {
+  Sealer sealer(key, name, plaintext.size(), salt);
   sealer.add(plaintext);
   return std::move(sealer).finish();
 }
 
-Sealer::Sealer(const Key& key, wire::BlockName name, std::size_t plaintext_bytes)
-    : plaintext_left_(plaintext_bytes) {
-  ensure(plaintext_bytes <= kMaxPlaintextBytes, "a block fits the wire");
-  const wire::Shape shape{static_cast<std::uint32_t>(plaintext_bytes + wire::kTagBytes)};
+Sealer::Sealer(const Key& key, wire::BlockName name, std::size_t plaintext_bytes,
+               const std::optional<Salt>& salt)
+    : plaintext_left_(plaintext_bytes), salt_(salt) {
+  const std::size_t bytes = plaintext_bytes + (salt ? salt->size() : 0);
+  ensure(bytes <= kMaxPlaintextBytes, "a block fits the wire");
+  const wire::Shape shape{static_cast<std::uint32_t>(bytes + wire::kTagBytes)};
   block_ = std::make_shared<wire::Block>(wire::Block::Blank(), name, shape);
-  cipher().begin(Gcm::Direction::kEncrypt, key, label_of(name));
+  cipher().begin(Gcm::Direction::kEncrypt, key_of_block(key, salt), label_of(name));
 }
 
 void Sealer::add(ByteView plaintext) {
@@ -66,6 +99,9 @@ void Sealer::add(ByteView plaintext) {
 wire::BlockRef Sealer::finish() && {
   ensure(plaintext_left_ == 0, "a plaintext is as long as was said");
   for (const std::uint8_t byte : cipher().end_encrypting()) take_room(1).front() = byte;
+  if (salt_) {
+    for (const std::uint8_t byte : *salt_) take_room(1).front() = byte;
+  }
   while (!room_.empty() || next_slot_ < block_->count()) {
     std::ranges::fill(take_room(wire::kMaxPayload), 0);
   }
@@ -84,25 +120,24 @@ std::span<std::uint8_t> Sealer::take_room(std::size_t most) {
   return taken;
 }
 
-bool unseal(const Key& key, const wire::Block& block, Bytes& plaintext) {
+bool unseal(const Key& key, const wire::Block& block, Bytes& plaintext, Sealing sealing) {
   const wire::Shape& shape = block.shape();
-  if (shape.bytes < wire::kTagBytes || block.first() != 0 || block.count() != shape.packets()) {
+  const std::size_t trailer = wire::kTagBytes + (sealing == Sealing::kSalted ? sizeof(Salt) : 0);
+  if (shape.bytes < trailer || block.first() != 0 || block.count() != shape.packets()) {
     return false;
   }
   const std::size_t payload = shape.payload();
-  const std::size_t bytes = shape.bytes - wire::kTagBytes;
+  const std::size_t bytes = shape.bytes - trailer;
   plaintext.resize(bytes);
+  std::optional<Salt> salt;
+  if (sealing == Sealing::kSalted) salt = read_at<Salt>(block, bytes + wire::kTagBytes);
   Gcm& gcm = cipher();
-  gcm.begin(Gcm::Direction::kDecrypt, key, label_of(block.name()));
+  gcm.begin(Gcm::Direction::kDecrypt, key_of_block(key, salt), label_of(block.name()));
   for (std::size_t slot = 0, at = 0; at < bytes; ++slot, at += payload) {
     prefetch_beyond(block, slot);
     gcm.transform(block.payload(slot).first(std::min(payload, bytes - at)), &plaintext[at]);
   }
-  Gcm::Tag tag;
-  for (std::size_t i = 0; i < tag.size(); ++i) {
-    tag[i] = block.payload((bytes + i) / payload)[(bytes + i) % payload];
-  }
-  return gcm.end_decrypting(tag);
+  return gcm.end_decrypting(read_at<Gcm::Tag>(block, bytes));
 }
 
 }  // namespace kvod::media

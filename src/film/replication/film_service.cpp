@@ -138,11 +138,26 @@ void add_routes(httplib::Server& http, media::AssetFolder& assets, Throttle& len
   http.Get("/room/([0-9]{1,18})", std::bind_front(offer_room, std::ref(assets)));
 }
 
+void consult(const RecordingsDoor& recordings, const Request& request, Response& response) {
+  try {
+    response.set_content(recordings(title_in(request), request.body), "application/protobuf");
+  } catch (const std::runtime_error& error) {
+    refuse(response, 507, error.what());
+  }
+}
+
 }  // namespace
 
-FilmService::FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets)
+FilmService::FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets,
+                         RecordingsDoor recordings)
     : http_(std::make_unique<http::Server>(kThreads, auth::admin_secret(keys))) {
   add_routes(*http_, assets, lending_);
+  if (recordings) {
+    http_->Post("/recordings/([0-9a-f]{16})",
+                [recordings = std::move(recordings)](const Request& request, Response& response) {
+                  consult(recordings, request, response);
+                });
+  }
   http_->start(film_address(server));
 }
 

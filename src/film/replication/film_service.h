@@ -23,6 +23,9 @@ inline constexpr std::size_t kVerifiedAtOnce = std::size_t{8} << 20;
 // Names the server that a request is meant for, since a new one may have a dead one's address.
 inline constexpr const char* kServerHeader = "Kvod-Server";
 
+// Gives the answer to a request about a recording, or throws Error. From any thread.
+using RecordingsDoor = std::function<std::string(TitleId, const std::string& request)>;
+
 // Offers a folder over HTTP to whoever has the cluster's credentials.
 //   GET /films/ID               204 if the film is whole, else 404
 //   GET /films/ID/OFFSET/BYTES  that part of the file, even of a partial one: the reader verifies
@@ -31,10 +34,12 @@ inline constexpr const char* kServerHeader = "Kvod-Server";
 //   GET /films/ID/attached      its poster and subtitles, as they were copied from the store
 //   PUT /films/ID               204 once the film is verified and on disk for good
 //   GET /room/BYTES             204 if the disk can take a film of that size, else 507 and why
+//   POST /recordings/ID         200 and what `recordings` answers, else 507 and why
 class FilmService {
  public:
   // Throws Error if it cannot listen.
-  FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets);
+  FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets,
+              RecordingsDoor recordings = {});
   ~FilmService();
 
   // Holds all that is read from here, together, to this rate.

@@ -71,7 +71,7 @@ class Replicator::Impl {
  public:
   Impl(const Config& config, media::AssetFolder& assets, const media::GeneratedCatalog& generated)
       : generated_(generated),
-        service_(config.address, config.keys, assets),
+        service_(config.address, config.keys, assets, config.recordings),
         keeper_(config, assets),
         scanning_(repeat(kBetweenScans, config.scrub_bytes_per_s,
                          [&assets](Throttle&) { assets.scan(); })),
@@ -88,6 +88,9 @@ class Replicator::Impl {
     if (!news_) news_.emplace();
     copy_part(directory, changed, news_->part);
     for (const TitleId title : changed) {
+      const Title* listed = directory.find(title);
+      // A live edition has no asset, and its chunks are looked after apart.
+      if (listed != nullptr && listed->timeline.extent.live_since) continue;
       if (generated_.find(title) == nullptr) news_->changed.insert(title);
     }
   }

@@ -6,6 +6,7 @@
 #include "base/core/directory.h"
 #include "film/media/asset_folder.h"
 #include "film/media/generated.h"
+#include "film/replication/film_service.h"
 #include "protocol/auth/keys.h"
 
 namespace kvod::replication {
@@ -16,6 +17,7 @@ struct Config {
   auth::Keys keys;
   double refill_bytes_per_s = 50e6;
   double scrub_bytes_per_s = 10e6;  // 3 TB in three and a half days
+  RecordingsDoor recordings;
 };
 
 struct Counters {

@@ -14,7 +14,7 @@
 // What the cluster file says. Every node and every operator's command reads the same one.
 namespace kvod::cluster {
 
-enum class Role : std::uint8_t { kStore, kServer, kAccess, kGateway, kRelay };
+enum class Role : std::uint8_t { kStore, kServer, kAccess, kGateway, kRelay, kRecorder };
 
 struct RoleFacts {
   Role role;
@@ -25,9 +25,10 @@ struct RoleFacts {
 inline constexpr std::array kRoles{
     RoleFacts{Role::kStore, "store", 7400, 3},   RoleFacts{Role::kServer, "server", 7410, 3},
     RoleFacts{Role::kAccess, "access", 7420, 2}, RoleFacts{Role::kGateway, "gateway", 7554, 2},
-    RoleFacts{Role::kRelay, "relay", 7440, 1},
+    RoleFacts{Role::kRelay, "relay", 7440, 1},   RoleFacts{Role::kRecorder, "recorder", 7450, 2},
 };
 constexpr const RoleFacts& facts_of(Role role) { return kRoles[raw(role)]; }
+constexpr bool has_a_folder(Role role) { return role != Role::kRelay && role != Role::kRecorder; }
 
 // Written "server:3". Numbers count from 0 within a role, and are the ServerId or AccessId.
 struct NodeName {
@@ -53,8 +54,8 @@ struct Node {
   // Servers and access nodes: UDP. Store members: TCP for
   // clients. Gateways: TCP for RTSP. Relays: UDP.
   Address address;
-  // TCP, on the next port. Servers and access nodes: administration. Store members: their peers.
-  // Gateways: the web site.
+  // TCP, on the next port. Servers, access nodes and recorders: administration. Store members:
+  // their peers. Gateways: the web site.
   Address second_address() const {
     return {address.ip, static_cast<std::uint16_t>(address.port + 1)};
   }

@@ -21,6 +21,7 @@ class LoopbackSlice {
     std::uint32_t servers = 3;
     std::uint32_t access_nodes = 2;
     bool gateway = false;
+    std::uint32_t recorders = 0;
   };
   // Three store members and these nodes, each at its own address, with their files in `folder`.
   Cluster lay_out(const std::filesystem::path& folder, Size size) const;

@@ -23,7 +23,7 @@ std::optional<NodeName> find_unhealthy(const Cluster& cluster) {
   for (const Node& node : cluster.all(Role::kStore)) {
     if (!members[node.name.id].serves()) return node.name;
   }
-  for (const Role role : {Role::kServer, Role::kAccess, Role::kGateway}) {
+  for (const Role role : {Role::kServer, Role::kAccess, Role::kGateway, Role::kRecorder}) {
     for (const Node& node : cluster.all(role)) {
       if (!is_healthy(node)) return node.name;
     }

@@ -11,6 +11,7 @@ void add_up(CLI::App& app);
 void add_nodes(CLI::App& app);
 void add_operating(CLI::App& app);
 void add_ingest(CLI::App& app);
+void add_capture(CLI::App& app);
 void add_export(CLI::App& app);
 void add_titles(CLI::App& app);
 void add_flash(CLI::App& app);

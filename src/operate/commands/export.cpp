@@ -3,6 +3,7 @@
 
 #include "base/core/error.h"
 #include "base/os/write_error.h"
+#include "film/capture/finish.h"
 #include "film/ingest/ingest.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
@@ -60,7 +61,12 @@ void add_export(CLI::App& app) {
       return file;
     };
     const ingest::Destination cluster = connect_to(load_cluster());
-    if (!*poster && !*subtitles) return ingest::export_title(cluster, *name, open);
+    if (!*poster && !*subtitles) {
+      const std::optional<Title> title = store::Catalog(cluster.store).find(*name);
+      return title && title->timeline.extent.live_since
+                 ? capture::export_recording(*title, cluster, open)
+                 : ingest::export_title(cluster, *name, open);
+    }
     const std::string content =
         read_attached(cluster.store, *name, subtitles->as<std::optional<std::size_t>>());
     if (!(open() << content).flush()) os::cannot_write(*output);

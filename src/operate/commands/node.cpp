@@ -50,6 +50,7 @@ void add_nodes(CLI::App& app) {
   add_node_command(app, "store", "Run one member of the store", daemon::run_store_member);
   add_node_command(app, "gateway", "Run one gateway: RTSP, the web player and the console",
                    gateway::run);
+  add_node_command(app, "recorder", "Run one recorder of live feeds", daemon::run_recorder);
   add_node_command(app, "relay", "Carry multicast where the network has none", daemon::run_relay);
 }
 

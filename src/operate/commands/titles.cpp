@@ -103,6 +103,7 @@ const char* state_of(const Title& title, const Copies& copies) {
   if (title.retired) return "retired";
   if (copies.lost) return "lost";
   if (copies.unknown) return "unknown";
+  if (title.timeline.extent.live_since) return "recording";
   if (title.window.contains(now)) return "on view";
   return title.window.opens > now ? "coming" : "expired";
 }

@@ -53,6 +53,8 @@ void add_up(CLI::App& app) {
       ->check(CLI::Range(1, 512));
   command.add_option("--access-nodes", wishes.access_nodes, "For a new cluster (default: 2)")
       ->check(CLI::Range(1, 512));
+  command.add_option("--recorders", wishes.recorders, "For a new cluster (default: 2)")
+      ->check(CLI::Range(0, 64));
   command.add_option("--bitrate-kbps", wishes.bitrate_kbps, "For a new cluster (default: 6000)")
       ->check(CLI::Range(20, 100'000));
   command

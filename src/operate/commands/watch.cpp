@@ -52,7 +52,7 @@ void add_watch(CLI::App& app) {
   command->footer(
       "On a terminal the keys are the remote. Otherwise standard input takes one command a line:\n"
       "play, pause, scan SPEED, skip SECONDS, jump FRAME, goto TIME, bookmark,\n"
-      "unbookmark FRAME, audio, token TOKEN, quit.");
+      "unbookmark FRAME, live, audio, token TOKEN, quit.");
   const auto arguments = std::make_shared<Arguments>();
   watch::Options& options = arguments->options;
   CLI::Option* title =
@@ -64,8 +64,11 @@ void add_watch(CLI::App& app) {
   command->add_option(
       "--output", options.output,
       "Write MPEG-TS to this file, or - for standard output (default: mpv or ffplay)");
-  command->add_option("--start", options.start, "First frame (default: resume)")
-      ->check(at_least(0));
+  command->add_option("--start", options.start, "First frame, or live (default: resume)")
+      ->check(at_least(0))
+      ->transform([](const std::string& text) {
+        return text == "live" ? std::to_string(box::kLiveEdge) : text;
+      });
   command->add_option("--audio", options.audio_track, "Audio track, from 0")->check(at_least(0));
   command->add_flag("--json", options.json, "Write notices to standard error as JSON lines");
   command->add_option("--token", arguments->token, "The subscriber's token")->envname("KVOD_TOKEN");

@@ -79,6 +79,7 @@ AdminServer::AdminServer(Address address, const auth::Keys& keys, Subject subjec
   });
   add_open_routes();
   add_guarded_routes();
+  if (subject_.service != nullptr) add_service_routes();
   http_->start(address);
 }
 
@@ -99,21 +100,31 @@ void AdminServer::add_guarded_routes() {
   http_->Get("/status", [this](const Request& request, Response& response) {
     reply(response, 200, ask([this, with_screens = request.has_param("screens")](Time now) {
             Json status = subject_.status(now);
-            if (with_screens) status["screens"] = subject_.service.screens();
+            if (with_screens && subject_.service != nullptr) {
+              status["screens"] = subject_.service->screens();
+            }
             return status;
           }));
   });
+  http_->Post("/stop", [this](const Request& request, Response& response) {
+    spdlog::info("stopping, as {} asked", request.remote_addr);
+    reply(response, 200, Json::object());
+    subject_.loop.stop();
+  });
+}
+
+void AdminServer::add_service_routes() {
   http_->Get("/title", [this](const Request& request, Response& response) {
     const Json view = ask([this, name = request.get_param_value("name"),
                            id = media::title_from_hex(request.get_param_value("id"))](Time now) {
       if (!id) return view_of(name, now);
-      const Title* title = subject_.directory.find(*id);
-      return title == nullptr ? Json::object() : subject_.service.title(*title, now);
+      const Title* title = subject_.directory->find(*id);
+      return title == nullptr ? Json::object() : subject_.service->title(*title, now);
     });
     view.is_null() ? refuse(response, 404, "no title has that name") : reply(response, 200, view);
   });
   http_->Get("/flash", [this](const Request&, Response& response) {
-    reply(response, 200, ask([this](Time) { return subject_.service.flash(); }));
+    reply(response, 200, ask([this](Time) { return subject_.service->flash(); }));
   });
   http_->Get("/session", [this](const Request& request, Response& response) {
     const auto number = parse<std::uint64_t>(request.get_param_value("subscriber"));
@@ -121,15 +132,15 @@ void AdminServer::add_guarded_routes() {
       return refuse(response, 400, "subscriber must be a whole number");
     }
     reply(response, 200, ask([this, subscriber = SubscriberId{*number}](Time now) {
-            return Json{{"sessions", subject_.service.sessions(subscriber, now)},
-                        {"blocked", subject_.service.blocks(subscriber)}};
+            return Json{{"sessions", subject_.service->sessions(subscriber, now)},
+                        {"blocked", subject_.service->blocks(subscriber)}};
           }));
   });
   const auto add_order = [this](const char* path, const char* doing, auto obey) {
     http_->Post(path, [=, this](const Request& request, Response& response) {
       spdlog::info("{}, as {} asked", doing, request.remote_addr);
       reply(response, 200, ask([this, obey](Time now) {
-              obey(subject_.service, now);
+              obey(*subject_.service, now);
               return subject_.status(now);
             }));
     });
@@ -149,22 +160,17 @@ void AdminServer::add_guarded_routes() {
     }
     spdlog::info("the budget is now {} streams, as {} asked", *streams, request.remote_addr);
     reply(response, 200, ask([this, streams](Time now) {
-            subject_.service.set_budget(*streams);
+            subject_.service->set_budget(*streams);
             return subject_.status(now);
           }));
-  });
-  http_->Post("/stop", [this](const Request& request, Response& response) {
-    spdlog::info("stopping, as {} asked", request.remote_addr);
-    reply(response, 200, Json::object());
-    subject_.loop.stop();
   });
 }
 
 // That of the title on view, with the sessions of any retired titles of the same name too.
 Json AdminServer::view_of(const std::string& name, Time now) const {
   Json view;
-  for (const Title* title : subject_.directory.all_named(name)) {
-    const Json own = subject_.service.title(*title, now);
+  for (const Title* title : subject_.directory->all_named(name)) {
+    const Json own = subject_.service->title(*title, now);
     if (view.is_null()) {
       view = own;
     } else if (own.contains("sessions")) {

@@ -19,9 +19,10 @@ class AdminServer {
  public:
   struct Subject {
     io::Loop& loop;
-    const Directory& directory;
-    Service& service;
     std::function<Json(Time)> status;
+    // A recorder has neither, and only tells its status or stops.
+    const Directory* directory = nullptr;
+    Service* service = nullptr;
   };
 
   // Throws Error if it cannot listen.
@@ -31,6 +32,7 @@ class AdminServer {
  private:
   void add_open_routes();
   void add_guarded_routes();
+  void add_service_routes();
   Json view_of(const std::string& name, Time now) const;
   Json ask(std::function<Json(Time)> question) const;
 

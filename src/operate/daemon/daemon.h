@@ -8,6 +8,7 @@ namespace kvod::daemon {
 
 void run_store_member(const cluster::Cluster& cluster, std::uint32_t id);
 void run_relay(const cluster::Cluster& cluster, std::uint32_t id);
+void run_recorder(const cluster::Cluster& cluster, std::uint32_t id);
 void run_server(const cluster::Cluster& cluster, std::uint32_t id, const MakeHarness& harness);
 void run_access_node(const cluster::Cluster& cluster, std::uint32_t id, const MakeHarness& harness);
 

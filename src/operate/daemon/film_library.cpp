@@ -19,13 +19,18 @@ store::DiskRecord record_of(media::AssetFolder::Census census) {
 
 }  // namespace
 
-FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets, const server::Server& server)
+FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets,
+                         recording::Recordings& recordings, const server::Server& server)
     : shell_(shell),
       assets_(assets),
+      recordings_(recordings),
       server_(server),
-      replicator_(
-          {.self = ServerId{shell.node.name.id}, .address = shell.node.address, .keys = shell.keys},
-          assets, shell.generated()),
+      replicator_({.self = ServerId{shell.node.name.id},
+                   .address = shell.node.address,
+                   .keys = shell.keys,
+                   .recordings = std::bind_front(&recording::Recordings::answer, &recordings)},
+                  assets, shell.generated()),
+      learner_(ServerId{shell.node.name.id}, shell.keys, recordings, shell.generated()),
       enrolment_(shell.store, ServerId{shell.node.name.id},
                  entry_of(shell.node, take_stock(io::Loop::now())),
                  to_duration(shell.cluster.gone_after_s)),
@@ -38,6 +43,7 @@ FilmLibrary::FilmLibrary(Shell& shell, media::AssetFolder& assets, const server:
 // `kvod titles` goes by the directory too, so the two agree on what is lost.
 void FilmLibrary::directory_changed(const std::vector<TitleId>& titles) {
   replicator_.follow(shell_.directory(), titles);
+  learner_.follow(shell_.directory(), titles);
   attachments_.follow(shell_.directory(), titles);
   if (!is_lookout(shell_.directory(), ServerId{shell_.node.name.id})) {
     silences_.reset();
@@ -45,7 +51,7 @@ void FilmLibrary::directory_changed(const std::vector<TitleId>& titles) {
     silences_.emplace(shell_.store);
   }
   for (const TitleId title : placement_.affected(shell_.directory(), titles)) {
-    if (shell_.generated().find(title) == nullptr &&
+    if (shell_.generated().find(title) == nullptr && !recordings_.serves(title) &&
         replication::is_lost_to(ServerId{shell_.node.name.id}, shell_.directory(), title)) {
       lost_.insert(title);
     } else {
@@ -101,7 +107,9 @@ void FilmLibrary::review_awaited() {
 Inventory FilmLibrary::take_stock(Time now) const {
   const double load_of_a_stream = Inventory::kWholeServer / to_streams(server_.status().budget);
   Inventory stock{.takes_films = assets_.condition().trouble.empty(), .leaving = leaving_};
-  for (const TitleId film : assets_.whole_films()) {
+  std::vector<TitleId> films = assets_.whole_films();
+  std::ranges::copy(recordings_.served(), std::back_inserter(films));
+  for (const TitleId film : films) {
     stock.films.insert(film);
     if (const std::size_t streams = server_.streams_of(film, now).size(); streams > 0) {
       const Title* title = shell_.directory().find(film);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "film/recording/learner.h"
 #include "film/replication/placement_watch.h"
 #include "film/replication/replicator.h"
 #include "film/replication/stocktaker.h"
@@ -17,7 +18,8 @@ namespace kvod::daemon {
 class FilmLibrary {
  public:
   // Keeps the references.
-  FilmLibrary(Shell& shell, media::AssetFolder& assets, const server::Server& server);
+  FilmLibrary(Shell& shell, media::AssetFolder& assets, recording::Recordings& recordings,
+              const server::Server& server);
 
   void directory_changed(const std::vector<TitleId>& titles);
   void set_leaving(bool leaving) { leaving_ = leaving; }
@@ -32,6 +34,7 @@ class FilmLibrary {
 
   Shell& shell_;
   media::AssetFolder& assets_;
+  recording::Recordings& recordings_;
   const server::Server& server_;
   bool leaving_ = false;
   replication::PlacementWatch placement_;
@@ -39,6 +42,7 @@ class FilmLibrary {
   std::size_t awaited_ = 0;  // the titles on view that it lacks since its disk changed
   Time review_awaited_at_;
   replication::Replicator replicator_;
+  recording::Learner learner_;
   replication::Stocktaker stocktaker_;
   store::Enrolment enrolment_;
   store::DiskRegister disks_;

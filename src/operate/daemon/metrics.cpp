@@ -87,6 +87,11 @@ constexpr Metric kMetrics[] = {
     {"/gateway/cache_bytes", "gateway_cache_bytes", "Film that is held for HLS."},
     {"/gateway/blocks", "gateway_blocks_total", "Blocks that came for HLS.", "outcome"},
 
+    {"/recordings/behind_s", "recording_behind_seconds", "From the air to the servers.", "title"},
+    {"/recordings/written", "recording_written_blocks_total", "By this recorder.", "title"},
+    {"/recordings/kept", "recording_kept_blocks_total", "Of those, not encoded.", "title"},
+    {"/recordings/missing_frames", "recording_missing_frames_total", "In those.", "title"},
+
     {"/udp/datagrams_sent", "udp_sent_datagrams_total", "Datagrams sent."},
     {"/udp/bytes_sent", "udp_sent_bytes_total", "Bytes sent, without IP and UDP headers."},
     {"/udp/datagrams_received", "udp_received_datagrams_total", "Datagrams received."},

@@ -2,6 +2,7 @@
 
 #include "base/core/lookouts.h"
 #include "film/media/disk_shelf.h"
+#include "film/recording/live_shelf.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/film_library.h"
 #include "operate/daemon/member_watch.h"
@@ -19,7 +20,8 @@ class ServerService final : public Service {
   explicit ServerService(Shell& shell)
       : id_{shell.node.name.id},
         assets_(shell.node.folder, id_),
-        shelf_(id_, shell.directory(), assets_, shell.generated(), shell.loop().poster()),
+        films_(id_, shell.directory(), assets_, shell.generated(), shell.loop().poster()),
+        shelf_(recordings_, films_),
         server_({.id = id_,
                  .streams = from_streams(shell.cluster.budgets.server_streams),
                  .bitrate_kbps = shell.cluster.budgets.bitrate_kbps,
@@ -29,7 +31,7 @@ class ServerService final : public Service {
                  .restarted = true,
                  .lanes = &shell.lanes()},
                 shell.directory(), shell.network(), shell.disk(shelf_)),
-        library_(shell, assets_, server_),
+        library_(shell, assets_, recordings_, server_),
         members_(shell.store),
         directory_(shell.directory()) {}
 
@@ -42,7 +44,7 @@ class ServerService final : public Service {
   }
   void set_budget(double streams) override { server_.set_budget(from_streams(streams)); }
   void directory_changed(const std::vector<TitleId>& titles) override {
-    shelf_.directory_changed();
+    films_.directory_changed();
     library_.directory_changed(titles);
     members_.set_on_duty(is_lookout(directory_, id_));
   }
@@ -102,7 +104,9 @@ class ServerService final : public Service {
  private:
   ServerId id_;
   media::AssetFolder assets_;
-  media::DiskShelf shelf_;
+  recording::Recordings recordings_{assets_};
+  media::DiskShelf films_;
+  recording::LiveShelf shelf_;
   server::Server server_;
   FilmLibrary library_;
   MemberWatch members_;

@@ -125,9 +125,9 @@ void Shell::run(Service& service) {
   });
   if (node.name.role == Role::kAccess) weigh.set(started_);
   const io::StopSignals signals(loop_, [this](Time) { loop_.stop(); });
-  const AdminServer admin(node.second_address(), keys, {loop_, directory(), service, [&](Time now) {
-                                                          return status(service, now);
-                                                        }});
+  const AdminServer admin(
+      node.second_address(), keys,
+      {loop_, [&](Time now) { return status(service, now); }, &directory(), &service});
 
   spdlog::info("kvod {} is at UDP {}, with administration at http://{}", KVOD_VERSION,
                node.address.to_string(), node.second_address().to_string());

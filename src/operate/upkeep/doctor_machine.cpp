@@ -134,7 +134,7 @@ std::vector<Finding> check_machine(const Cluster& cluster, const std::vector<Nod
   if (count(Role::kAccess) > 0) findings.push_back(check_memory(cluster, count(Role::kAccess)));
   if (count(Role::kStore) > 0) findings.push_back(check_etcd());
   for (const Node& node : local) {
-    if (node.name.role != Role::kRelay) findings.push_back(check_disk(node));
+    if (cluster::has_a_folder(node.name.role)) findings.push_back(check_disk(node));
     if (!node.certificate.empty()) findings.push_back(check_certificate(node));
     if (node.flash) findings.push_back(check_flash(cluster, node));
   }

@@ -29,7 +29,7 @@ os::Descriptor lock(const fs::path& folder) {
 }
 
 void create(const fs::path& folder, const LocalWishes& wishes) {
-  cluster::LoopbackSlice::Size size{.gateway = true};
+  cluster::LoopbackSlice::Size size{.gateway = true, .recorders = wishes.recorders.value_or(2)};
   size.servers = wishes.servers.value_or(size.servers);
   size.access_nodes = wishes.access_nodes.value_or(size.access_nodes);
   Cluster cluster = cluster::LoopbackSlice().lay_out(folder, size);
@@ -49,6 +49,7 @@ void check(const Cluster& cluster, const LocalWishes& wishes) {
   };
   agree("--servers", wishes.servers, cluster.all(cluster::Role::kServer).size());
   agree("--access-nodes", wishes.access_nodes, cluster.all(cluster::Role::kAccess).size());
+  agree("--recorders", wishes.recorders, cluster.all(cluster::Role::kRecorder).size());
   agree("--generated-titles", wishes.generated_titles, cluster.generated.titles);
   agree("--bitrate-kbps", wishes.bitrate_kbps, cluster.budgets.bitrate_kbps);
 }

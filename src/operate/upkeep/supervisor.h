@@ -10,6 +10,7 @@ namespace kvod::upkeep {
 struct LocalWishes {
   std::optional<std::uint32_t> servers;
   std::optional<std::uint32_t> access_nodes;
+  std::optional<std::uint32_t> recorders;
   std::optional<std::uint32_t> generated_titles;
   std::optional<double> bitrate_kbps;
 };

@@ -43,6 +43,9 @@ std::string node_text(const Json& node) {
     return fmt::format("{}, {:.1f} MB", node["leads"] ? "leads" : "follows",
                        node["database_bytes"].get<double>() / 1e6);
   }
+  if (node.contains("recordings")) {
+    return fmt::format("{} recordings", node["recordings"].value("blocks", Json()).size());
+  }
   if (!node.contains("budget")) return "";
   const auto number = [&](const char* where) {
     return node.at(Json::json_pointer(where)).get<double>();
@@ -228,8 +231,10 @@ KeyCensus take_key_census(const cluster::Cluster& cluster) {
   const auto answering_to = [&](const auth::Keys& keys) {
     const cluster::AdminClient admin(keys);
     std::set<std::string> names;
-    for (const Json& node : ask_all(cluster.streaming_nodes(),
-                                    [&](const Node& one) { return admin.get(one, "/status"); })) {
+    std::vector<Node> nodes = cluster.streaming_nodes();
+    std::ranges::copy(cluster.all(Role::kRecorder), std::back_inserter(nodes));
+    for (const Json& node :
+         ask_all(nodes, [&](const Node& one) { return admin.get(one, "/status"); })) {
       if (node.contains("role")) names.insert(node["node"].get<std::string>());
     }
     store::StoreConfig config = cluster::store_config(cluster);

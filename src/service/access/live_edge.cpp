@@ -8,8 +8,9 @@ static_assert(Timeline::kLiveLead > sharing::kLead);
 
 std::optional<Refusal> check_playable(const wire::Describe& request, const Timeline& timeline,
                                       Date date) {
-  if (!timeline.is_growing(date)) return std::nullopt;
-  // A box of 3.0.0 would take the whole length for granted. To it this code means "try later".
+  if (!timeline.extent.live_since) return std::nullopt;
+  // A box of 3.0.0 cannot open a live edition, and gets the ordinary one that follows. To it this
+  // code means "try later".
   if (!request.plays_live()) {
     return Refusal{wire::NO_ROOM, "this box can play the programme once its recording has ended"};
   }

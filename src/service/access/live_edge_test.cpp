@@ -10,7 +10,7 @@ const Timeline kMatch{.extent = {.end = 25 * 600, .live_since = to_date(1000)}};
 TEST(LiveEdge, AnOldBoxMustWaitForTheEnd) {
   wire::Describe request;
   EXPECT_TRUE(check_playable(request, kMatch, to_date(1300)));
-  EXPECT_FALSE(check_playable(request, kMatch, to_date(1605)));
+  EXPECT_FALSE(check_playable(request, {.extent = {.end = kMatch.extent.end}}, to_date(1605)));
   request.set_plays_live(true);
   EXPECT_FALSE(check_playable(request, kMatch, to_date(1300)));
 }

@@ -72,6 +72,7 @@ struct Session : transport::Appointment {
   TitleId title{};
   Rate rate = kOneStream;  // of the title
   Cadence cadence;
+  bool is_live = false;  // its title is a live edition, whose length may change
   BoxTraits traits;
   Time heard;
 

@@ -17,6 +17,7 @@ class SessionStreams {
   // `add` comes first and `remove` last. Policy knows the session from `open` on.
   void add(const Session& session, const transport::LossRecord& losses);
   void open(Time now, const Session& session, const Title& title, const wire::Command& command);
+  void resize(Time now, const Title& title) { policy_.resize(now, title); }
   void control(Time now, const Session& session, const wire::Want& want);
   // Passes on what the box is like, which groups it has joined, and where its picture is.
   void follow(Time now, const Session& session, const wire::Want& want);

@@ -149,6 +149,7 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.title = title.id;
   session.cadence = title.timeline.cadence();
   session.rate = title.rate;
+  session.is_live = title.timeline.extent.live_since.has_value();
   session.grant = accept.grant;
   session.signed_grant = boxes_.signer().sign(session.grant, screen);
   session.recalled = want.recalled();
@@ -299,7 +300,10 @@ void Sessions::pursue(Time now, Session& session) {
 void Sessions::tell_policy(Time now, Session& session) {
   HeldWant request = *std::exchange(session.request, std::nullopt);
   const Title* title = directory_.find(session.title);
-  if (title != nullptr) hold_to_live_edge(request.want, title->timeline, boxes_.date(now));
+  if (title != nullptr && session.is_live) {
+    hold_to_live_edge(request.want, title->timeline, boxes_.date(now));
+    streams_.resize(now, *title);
+  }
   const wire::Want& want = request.want;
   if (!request.is_arrival) {
     session.controls.spend(now, 1);
@@ -470,6 +474,9 @@ void Sessions::send_status(Time now, Session& session) {
   if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
     status.set_ticket(session.signed_grant);
     status.set_key(title->key.data(), title->key.size());
+  }
+  if (const Title* title = session.is_live ? directory_.find(session.title) : nullptr) {
+    status.set_frames(title->timeline.extent.end);
   }
   const Time again = now + (pace_ == Pace::kPunctual ? kStatusRepeat : kStatusRepeatWhenBusy);
   session.status_at = streams_.describe(now, session, status) ? kNever : again;

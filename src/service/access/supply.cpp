@@ -68,7 +68,7 @@ void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
     if (!viewer) return;
     const bool allowed = may_fetch(*viewer, *policy_.timeline_of(session.viewer), hole);
     if (allowed && hole.packets().empty()) {
-      if (const Title* title = directory_.find(name.title)) buffer_.doubt(name, title->key);
+      if (const Title* title = directory_.find(name.title)) buffer_.doubt(name, *title);
     }
     if (!allowed || !repair(now, session, name, hole)) {
       ++counters_["asks_ignored"];

@@ -100,10 +100,10 @@ bool SynchBuffer::holds_any(const wire::BlockName& from, BlockIndex until) const
   return first != found->second.end() && *first < Place{from.track, until};
 }
 
-void SynchBuffer::doubt(const wire::BlockName& name, const Key& key) {
+void SynchBuffer::doubt(const wire::BlockName& name, const Title& title) {
   Entry* entry = find(name);
   if (entry == nullptr || ++entry->doubts != 2) return;
-  if (Bytes plaintext; media::unseal(key, *entry->block, plaintext)) return;
+  if (Bytes plaintext; media::unseal(title, *entry->block, plaintext)) return;
   ++counters_["blocks_damaged"];
   erase(name);
 }

@@ -12,6 +12,10 @@
 #include "protocol/wire/block.h"
 #include "service/sharing/reading.h"
 
+namespace kvod {
+struct Title;
+}
+
 namespace kvod::access {
 
 // All the film that an access node holds, by name, and never more than its budget. Rings are only
@@ -48,7 +52,7 @@ class SynchBuffer {
 
   // A box that cannot open a block asks for all of it, again and again. Opening every block here
   // would cost too much, so one is opened only when it is doubted twice, and dropped if damaged.
-  void doubt(const wire::BlockName& name, const Key& key);
+  void doubt(const wire::BlockName& name, const Title& title);
 
   // Frees the stale blocks of some titles; of all, within kTidyRounds calls.
   static constexpr std::size_t kTidyRounds = 30;

@@ -54,7 +54,7 @@ TEST(SynchBuffer, DropsADoubtedBlockOnlyIfItIsDamaged) {
   Rig rig(10);
   rig.buffer.put(rig.now, media::seal(kKey, play(1), Bytes(100)), from_stream_seconds(1));
   rig.buffer.put(rig.now, media::seal(Key{8}, play(2), Bytes(100)), from_stream_seconds(1));
-  for (const BlockIndex block : {1, 2, 3, 1, 2, 3}) rig.buffer.doubt(play(block), kKey);
+  for (const BlockIndex block : {1, 2, 3, 1, 2, 3}) rig.buffer.doubt(play(block), {.key = kKey});
   EXPECT_TRUE(rig.buffer.holds(play(1)));
   EXPECT_FALSE(rig.buffer.holds(play(2)));
   EXPECT_EQ(to_stream_seconds(rig.buffer.held()), 1);

@@ -264,10 +264,12 @@ inline Server::Server(Cluster& cluster, ServerId id)
 
 inline void Server::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
   cluster.next_tick.emplace_back([this, name, done = std::move(done)] {
-    const Key& key = cluster.directory.find(name.title)->key;
+    const Title& title = *cluster.directory.find(name.title);
+    std::optional<media::Salt> salt;
+    if (media::sealing_of(title) == media::Sealing::kSalted) salt.emplace();
     const std::size_t bytes =
         name.track == wire::Track::kScan ? cluster.picture_bytes : cluster.block_bytes;
-    done(clock(), media::seal(key, name, Bytes(bytes - wire::kTagBytes)));
+    done(clock(), media::seal(title.key, name, Bytes(bytes - wire::kTagBytes), salt));
   });
 }
 

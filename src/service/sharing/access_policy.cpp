@@ -62,6 +62,14 @@ void AccessPolicy::set_hears_groups(Time now, bool hears) {
 void AccessPolicy::set_resident(Time now, TitleId title, Track track, bool resident) {
   apply(now, [&](State& state) { state.set_resident(now, title, track, resident); });
 }
+void AccessPolicy::resize(Time now, const Title& title) {
+  Film* film = state_->find(title.id);
+  if (film == nullptr || film->timeline == title.timeline) return;
+  apply(now, [&](State& state) {
+    state.keeper_.resize(*film, title.timeline.extent);
+    state.changed(*film, now);
+  });
+}
 void AccessPolicy::fill(Time now, const Title& title, Track track, const BlockSet& blocks) {
   apply(now, [&](State& state) { state.fill(now, title, track, blocks); });
 }

@@ -150,6 +150,9 @@ class AccessPolicy {
   // A track that the node can read by name, from its flash, needs no server and no buffer. When
   // one is lost, its viewers are crowded out.
   void set_resident(Time now, TitleId title, Track track, bool resident);
+  // A recording has been extended or stopped. Each viewer is fed to the new end from its next
+  // command on.
+  void resize(Time now, const Title& title);
   // Has the servers send these blocks once, from spare capacity, for the node to store.
   void fill(Time now, const Title& title, Track track, const BlockSet& blocks);
 

@@ -161,6 +161,7 @@ class ServerPolicy::State {
                                      const Title& title) {
     const bool fills = ask.use == Use::kFill;
     BlockSet blocks = ask.blocks & BlockRange{0, title.timeline.blocks()};
+    if (title.timeline.extent.live_since) schedule_.lengthen(title);
     Stream* stream = find_stream(now, ask);
     if (stream == nullptr && ask.stream != StreamId{}) return Denied::Reason::kStreamGone;
     const bool opens = stream == nullptr;

@@ -30,6 +30,7 @@ struct Request {
 
   Resource resource;
   std::optional<Seconds> start;
+  bool starts_live = false;
   bool trim = false;
   Cmcd cmcd;
   Capacity capacity;

@@ -4,6 +4,7 @@
 #include <boost/crc.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "client/gateway/hls/counters.h"
 #include "film/media/frames.h"
 #include "film/media/ts/muxer.h"
 #include "film/media/ts/packet.h"
@@ -134,7 +135,7 @@ std::optional<Package> Package::of(const Title& title, BlockIndex block, ByteVie
                                    Encoding known) {
   const auto frames = media::Frames::parse(plaintext);
   if (!frames) return std::nullopt;
-  const ByteView packets = plaintext.subspan(media::Frames::table_bytes(frames->size()));
+  ByteView packets = plaintext.subspan(media::Frames::table_bytes(frames->size()));
   if (packets.empty() || packets.size() % kPacketBytes != 0 || packets[0] != kSyncByte) return {};
 
   const Bytes association = read_section(packets, kAssociationPid);
@@ -150,9 +151,12 @@ std::optional<Package> Package::of(const Title& title, BlockIndex block, ByteVie
     write_section(out, kAssociationPid, block, association);
     if (!write_section(out, map_pid, block, maps[rendition])) return std::nullopt;
   }
+  const Bytes rounded_off =
+      title.timeline.extent.live_since ? round_off_counters(packets) : Bytes();
+  if (!rounded_off.empty()) packets = rounded_off;
   // The packet that begins the key frame, and the one that begins each stream's last sound.
   std::vector<ByteView> units(streams.size());
-  const std::size_t first_frame_bytes = (*frames)[0].size();
+  int pictures = 0;
   for (std::size_t at = 0; at < packets.size(); at += kPacketBytes) {
     const std::size_t stream =
         std::ranges::find(streams, pid_at(&packets[at + 1])) - streams.begin();
@@ -163,7 +167,8 @@ std::optional<Package> Package::of(const Title& title, BlockIndex block, ByteVie
     Bytes& out = package.renditions[renditions[stream]];
     out.insert(out.end(), &packets[at], &packets[at] + kPacketBytes);
     if (stream == 0) package.last_counter = packets[at + 3] % 16;
-    if (stream == 0 && at < first_frame_bytes) package.key_frame_bytes = out.size();
+    if (stream == 0 && (packets[at + 1] << 8 & kUnitStart) != 0) ++pictures;
+    if (stream == 0 && pictures <= 1) package.key_frame_bytes = out.size();
   }
 
   package.encoding = std::move(known);

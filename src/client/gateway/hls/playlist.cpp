@@ -26,22 +26,23 @@ std::string name_of(Rendition rendition) {
   return rendition == kKeyFrames ? kKeyFramesName : std::to_string(rendition);
 }
 
-std::string head_of_playlist(Seconds longest_segment, SegmentIndex first) {
+std::string head_of_playlist(Seconds longest_segment, SegmentIndex first, bool grows = false) {
   return fmt::format(
-      "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-TARGETDURATION:{:.0f}\n"
+      "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-PLAYLIST-TYPE:{}\n#EXT-X-TARGETDURATION:{:.0f}\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n",
-      std::max(1.0, std::ceil(longest_segment - 0.4)), first);
+      grows ? "EVENT" : "VOD", std::max(1.0, std::ceil(longest_segment - 0.4)), first);
 }
 
 // Each file spans `span` of the picture's segments, from the first one on.
-std::string list_segments(const Segments& segments, Resource first, SegmentIndex span) {
+std::string list_segments(const Segments& segments, Resource first, SegmentIndex span,
+                          SegmentIndex until) {
   std::string text;
-  for (Resource file = first; file.segment < segments.count(); file.segment += span) {
+  for (Resource file = first; file.segment < until; file.segment += span) {
     fmt::format_to(std::back_inserter(text), "#EXTINF:{:.6f},\n{}\n",
                    segments.start_of(file.segment + span) - segments.start_of(file.segment),
                    file.file_name());
   }
-  return text + "#EXT-X-ENDLIST\n";
+  return until < segments.count() ? text : text + "#EXT-X-ENDLIST\n";
 }
 
 }  // namespace
@@ -109,24 +110,26 @@ bool Resource::exists_in(const Title& title) const {
 }
 
 std::string Start::tag() const {
-  if (trim || position <= 0) return "";
-  return fmt::format("#EXT-X-START:TIME-OFFSET={:.3f},PRECISE=YES\n", position);
+  if (!recorded && (trim || position <= 0)) return "";
+  return fmt::format("#EXT-X-START:TIME-OFFSET={:.3f},PRECISE=YES\n", trim ? 0 : position);
 }
 
 std::string media_playlist(const Title& title, Rendition rendition, Start start) {
   const Segments segments(title.timeline);
   const SegmentIndex first = start.trim ? segments.at(start.position) : 0;
-  std::string text = head_of_playlist(segments.usual_length(), first);
+  std::string text = head_of_playlist(segments.usual_length(), first, start.recorded.has_value());
   if (rendition == kKeyFrames) text += "#EXT-X-I-FRAMES-ONLY\n";
   return text + start.tag() +
-         list_segments(segments, {Resource::Kind::kSegment, rendition, first}, 1);
+         list_segments(segments, {Resource::Kind::kSegment, rendition, first}, 1,
+                       start.recorded.value_or(segments.count()));
 }
 
 std::string subtitle_playlist(const Title& title, Rendition track, Start start) {
   const Segments segments(title.timeline);
   const SegmentIndex first = start.trim ? segments.at(start.position) : 0;
   return head_of_playlist(kSegmentsOfSubtitles * segments.usual_length(), first) + start.tag() +
-         list_segments(segments, {Resource::Kind::kSubtitles, track, first}, kSegmentsOfSubtitles);
+         list_segments(segments, {Resource::Kind::kSubtitles, track, first}, kSegmentsOfSubtitles,
+                       segments.count());
 }
 
 // RFC 8216, 3.5: the header ties the cues' times to the picture's timestamps, and a cue is whole in

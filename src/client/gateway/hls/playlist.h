@@ -52,6 +52,8 @@ struct Resource {
 struct Start {
   Seconds position = 0;
   bool trim = false;  // leaves out the segments before it, for a player that ignores EXT-X-START
+  // Of a live edition: the segments that can be had so far. Its players would begin at the last.
+  std::optional<SegmentIndex> recorded;
 
   std::string tag() const;  // empty if none is needed
 };

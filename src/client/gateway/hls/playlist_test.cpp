@@ -19,6 +19,14 @@ TEST(Playlist, ListsEveryFrameOnce) {
               HasSubstr("SEQUENCE:1\n#EXTINF:0.960000,\n0-1.ts\n"));
 }
 
+TEST(Playlist, OfALiveEditionGrowsAndEndsOnlyWithItsLastSegment) {
+  EXPECT_EQ(media_playlist(kTwoTracks, 0, {.recorded = 1}),
+            "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-TARGETDURATION:1\n"
+            "#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-START:TIME-OFFSET=0.000,PRECISE=YES\n"
+            "#EXTINF:0.960000,\n0-0.ts\n");
+  EXPECT_THAT(media_playlist(kTwoTracks, 0, {.recorded = 3}), HasSubstr("2.ts\n#EXT-X-ENDLIST\n"));
+}
+
 TEST(Playlist, NamesALanguageAndKeepsItInsideItsQuotes) {
   EXPECT_THAT(master_playlist(kTwoTracks, 6000, "key", {}),
               HasSubstr(R"(NAME="French",LANGUAGE="fr",AUTOSELECT=YES,URI="key/1.m3u8)"));

@@ -16,15 +16,10 @@ constexpr Seconds kMostHeld = 60;
 }  // namespace
 
 Steering::Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cache)
-    : title_(title.id),
-      timeline_(title.timeline),
-      deck_(deck),
-      cache_(cache),
-      clock_(frame),
-      received_(timeline_.blocks()) {}
+    : title_(title.id), timeline_(title.timeline), deck_(deck), cache_(cache), clock_(frame) {}
 
 void Steering::arrived(Time now, BlockIndex block, Cache::Ref package) {
-  received_.at(block) = true;
+  received_.insert(block);
   held_.try_emplace(block, Held{std::move(package), now});
   const bool follows = follows_soon(block, timeline_.block_of(clock_));
   if (jumping_ && follows && !passed_over_at_) passed_over_at_ = now;
@@ -36,7 +31,7 @@ void Steering::presented(FrameIndex frame) {
 
 // A jump that a pause has cut short takes effect too, but with no film.
 void Steering::started_at(FrameIndex frame) {
-  if (frame == clock_ && received_[timeline_.block_of(frame)]) jumping_ = false;
+  if (frame == clock_ && received_.contains(timeline_.block_of(frame))) jumping_ = false;
 }
 
 // If later film has not been coming, it is an outage, and the block will be asked for again.
@@ -59,6 +54,7 @@ bool Steering::follows_soon(BlockIndex later, BlockIndex block) const {
 }
 
 void Steering::jump(BlockIndex block) {
+  block = std::min(block, timeline_.block_from(furthest_));
   went_back_ = block < timeline_.block_of(clock_);
   clock_ = timeline_.first_frame(block);
   jumping_ = true;
@@ -70,11 +66,11 @@ void Steering::jump(BlockIndex block) {
 void Steering::bring(Time now, BlockIndex block, Seconds reach) {
   // The cache has dropped it since the box had it, or the box has gone by without it. Or the jump
   // may be waiting its turn, which a second one, with no film on its way, will show.
-  if (!find(block) && (received_[block] || block < timeline_.block_of(clock_) ||
+  if (!find(block) && (received_.contains(block) || block < timeline_.block_of(clock_) ||
                        (went_back_ && is_passed_over(now, block)))) {
     set_paused(true);
     deck_.call(Deck::Signal::kDiscardFilm);
-    received_.assign(received_.size(), false);
+    received_ = {};
     jump(block);
   } else if (timeline_.start_of(block) > clock() + reach || is_stuck_before(block)) {
     jump(block);
@@ -95,7 +91,7 @@ bool Steering::is_passed_over(Time now, BlockIndex block) const {
 // A box cannot start at a gap, so it would never play on to the block.
 bool Steering::is_stuck_before(BlockIndex block) const {
   const BlockIndex target = timeline_.block_of(clock_);
-  return jumping_ && passed_over_at_ && target < block && !received_[target];
+  return jumping_ && passed_over_at_ && target < block && !received_.contains(target);
 }
 
 void Steering::idle(Seconds asked_until) {

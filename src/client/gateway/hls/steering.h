@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/core/blocks.h"
 #include "client/gateway/deck.h"
 #include "client/gateway/hls/cache.h"
 
@@ -24,6 +25,8 @@ class Steering {
   Cache::Ref find(BlockIndex block) const;
 
   void jump(BlockIndex block);
+  // Beyond its live edge a box would start elsewhere than it was told. It plays on to there.
+  void jump_no_further_than(Seconds position) { furthest_ = position; }
   // Sees to it that the block comes within `reach` seconds of play.
   void bring(Time now, BlockIndex block, Seconds reach);
   // Whether the box has come to the block, and for 2 s has had only the film after it.
@@ -49,12 +52,13 @@ class Steering {
   Cache& cache_;
 
   FrameIndex clock_;  // where the box is, or is about to be
+  Seconds furthest_ = std::numeric_limits<Seconds>::infinity();
   bool jumping_ = false;
   bool went_back_ = false;  // so later film may only have been on its way
   bool paused_ = false;
   std::optional<Time> passed_over_at_;                   // the target of the jump
   std::optional<std::pair<BlockIndex, Time>> given_up_;  // in play, and when
-  std::vector<bool> received_;              // the box may believe that it still has these
+  BlockSet received_;                       // the box may believe that it still has these
   absl::btree_map<BlockIndex, Held> held_;  // until the player has taken them
 };
 

@@ -26,6 +26,12 @@ constexpr Seconds kMostAhead = 6;          // of the box's clock
 constexpr SegmentIndex kMostInFlight = 2;  // beside the one that a player needs next
 constexpr Seconds kCloseEnough = 2;        // the box need not jump for this
 
+// From a box's live edge. The box has film for 2 s beyond it, and a player wants three segments
+// before the playlist's end. The box's clock may have been set back since it named the edge.
+constexpr Seconds kListedBeyondEdge = 1.5;
+constexpr Seconds kStartBehindEdge = 2;
+constexpr Seconds kJumpBehindEdge = 1;
+
 Outcome outcome_of(const settop::Notice& refusal) {
   if (refusal.refusal == box::Refusal::kNoSuchTitle) return Outcome::kNotFound;
   if (refusal.refusal == box::Refusal::kDisplaced) return Outcome::kDisplaced;
@@ -90,6 +96,10 @@ void Viewing::tune(const Title& title, std::string folder) {
 void Viewing::tell(Time now, const settop::Notice& notice) {
   using enum settop::Notice::Kind;
   if (last_word_) return;
+  if (notice.live) {
+    title_.timeline.extent.end = notice.live->end;
+    live_edge_ = Phase::passing(title_.timeline.time_of(notice.live->edge), now);
+  }
   if (notice.kind == kAdmitted) {
     admit(now, notice.frame);
   } else if (notice.kind == kRefused) {
@@ -130,6 +140,7 @@ void Viewing::open(Time now, const Request& request) {
 
 std::optional<FrameIndex> Viewing::frame_named_by(const Request& request) const {
   const Timeline& timeline = title_.timeline;
+  if (request.starts_live && !request.in_folder) return box::kLiveEdge;
   if (timeline.extent.empty()) return std::nullopt;
   if (request.resource.kind == Kind::kSegment) {
     const Segments segments(timeline);
@@ -158,6 +169,7 @@ void Viewing::refuse_all(const Answer& answer) {
 
 void Viewing::advance(Time now) {
   if (!waiting_.empty()) busy_at_ = now;
+  if (is_admitted()) steering_->jump_no_further_than(live_edge_.position_at(now) - kJumpBehindEdge);
   const auto is_given_up = [](const Waiting& waiting) { return waiting.request.reply.expired(); };
   if (std::erase_if(waiting_, is_given_up) > 0 && waiting_.empty()) {
     parting_ = Parting::kGaveUpARequest;
@@ -177,19 +189,28 @@ void Viewing::advance(Time now) {
 
 std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) {
   const Request& request = waiting.request;
-  if (!request.resource.exists_in(title_)) {
+  // A player that has come from another gateway may have been told of a little more.
+  if (!request.resource.exists_in(title_) ||
+      request.resource.segment > recorded(now) + kMostInFlight) {
     return Answer{Outcome::kNotFound, "the film has no such track or segment"};
   }
   if (request.resource.kind == Kind::kSubtitles) return Answer{.subtitles_of = title_.id};
-  if (request.resource.kind != Kind::kSegment) return playlist(request);
+  if (request.resource.kind != Kind::kSegment) return playlist(now, request);
   if (!request.head_only && !std::exchange(waiting.noted, true)) note(now, request);
   return segment(now, request);
 }
 
-Answer Viewing::playlist(const Request& request) {
+SegmentIndex Viewing::recorded(Time now) const {
+  const Seconds listed = live_edge_.position_at(now) + kListedBeyondEdge;
+  return listed >= title_.timeline.length() ? segments_->count() : segments_->at(listed);
+}
+
+Answer Viewing::playlist(Time now, const Request& request) {
   const Timeline& timeline = title_.timeline;
-  const Seconds last = timeline.time_of(timeline.extent.last());
-  const Start start{std::min(request.start.value_or(tracker_->picture()), last), request.trim};
+  const Seconds last = std::clamp(live_edge_.position_at(now) - kStartBehindEdge, 0.0,
+                                  timeline.time_of(timeline.extent.last()));
+  Start start{std::min(request.start.value_or(tracker_->picture()), last), request.trim};
+  if (timeline.extent.live_since) start.recorded = recorded(now);
   if (request.resource.kind == Kind::kSubtitlePlaylist) {
     return {.text = subtitle_playlist(title_, request.resource.rendition, start)};
   }

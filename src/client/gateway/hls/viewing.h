@@ -3,6 +3,7 @@
 #include <list>
 #include <set>
 
+#include "base/core/phase.h"
 #include "client/gateway/hls/steering.h"
 #include "client/gateway/hls/tracker.h"
 
@@ -57,7 +58,8 @@ class Viewing {
   bool is_admitted() const { return steering_.has_value(); }
 
   std::optional<Answer> try_to_answer(Time now, Waiting& waiting);
-  Answer playlist(const Request& request);
+  Answer playlist(Time now, const Request& request);
+  SegmentIndex recorded(Time now) const;
   void note(Time now, const Request& request);
   bool is_seek(const Resource& resource) const;
   std::optional<Answer> segment(Time now, const Request& request);
@@ -74,6 +76,7 @@ class Viewing {
   std::optional<Answer> last_word_;  // once the viewing is over
   Title title_;
   std::string folder_;
+  Phase live_edge_ = Phase::already();
   std::optional<Segments> segments_;
   std::optional<Steering> steering_;
   std::optional<Tracker> tracker_;

@@ -74,6 +74,7 @@ void Session::play(Range range, int scale) {
   if (!is_first && !session_.is_open() && scale < 0) wanted_->frame = key_frame_before(shown_);
   // Players expect the key frame before, and skip to the exact time themselves.
   if (range.from) wanted_->frame = key_frame_before(order_.title.timeline.frame_at(*range.from));
+  if (is_first && !range.from && order_.cue.is_live) wanted_->frame = box::kLiveEdge;
   request();
   if (is_unasked) session_.began_unasked();
 }
@@ -254,6 +255,7 @@ void Session::show(const box::FrameRun& run) {
 }
 
 void Session::tell(const settop::Notice& notice) {
+  if (notice.live) order_.title.timeline.extent.end = notice.live->end;
   if (notice.kind == Kind::kAdmitted) session_.takes_film();
   player_.set_watching(session_.is_open());
   if (notice.kind == Kind::kAdmitted || notice.kind == Kind::kPlaying ||

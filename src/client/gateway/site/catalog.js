@@ -59,11 +59,13 @@ function card(title) {
   const start = html('button', { class: 'start' }, 'From start');
   const resume = html('button', { class: 'resume primary', title: 'From where you left off' }, 'Play');
   start.onclick = () => watch(title, 0);
+  const live = html('button', { class: 'live' }, 'Live');
+  live.onclick = () => watch(title, title.frames - 1);
   resume.onclick = () => watch(title, null);
   const picture = poster(title);
   picture.onclick = resume.onclick;
   return html('li', { class: 'card' }, picture, html('h2', {}, title.name), html('span', {}, facts(title)),
-    html('div', { class: 'buttons' }, start, resume));
+    html('div', { class: 'buttons' }, start, resume, ...(title.recording ? [live] : [])));
 }
 
 // Returns a function that loads one part of the page, and tries again until the answer is the part or

@@ -5,6 +5,7 @@ import { byId } from './page.js';
 
 const BUTTONS = {
   ' ': 'toggle', ArrowLeft: 'earlier', ArrowRight: 'later', r: 'rewind', f: 'forward', b: 'bookmark', m: 'mute',
+  l: 'live',
 };
 
 const isArrow = (key) => key.startsWith('Arrow');

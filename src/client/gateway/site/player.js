@@ -1,6 +1,7 @@
 // The player's part of the page: the remote control, and what the box at the gateway reports.
 
 import { listenToKeys } from './keys.js';
+import { LiveButton } from './live.js';
 import { MissedFilm } from './missed.js';
 import { byId, clock, html, remember, showProblem } from './page.js';
 import { Projector } from './projector.js';
@@ -42,6 +43,7 @@ export class Player {
     this.viewing = new Viewing(token, title, this.projector, this, pass);
     this.subtitles = new Subtitles(byId('cues'), (track) => this.viewing.askForSubtitles(track));
     this.missed = new MissedFilm(byId('missed'), this.frameSeconds, (back) => this.viewing.jump(back));
+    this.live = new LiveButton(byId('live'), this.frameSeconds, (frame) => this.viewing.jump(frame));
 
     byId('notices').replaceChildren();
     byId('unrecalled').hidden = true;
@@ -69,6 +71,7 @@ export class Player {
     this.viewing.close();
     this.projector.close();
     this.subtitles.close();
+    this.live.close();
     this.closed.abort();
     return this.viewing.closing;
   }
@@ -129,6 +132,14 @@ export class Player {
     apply();
   }
 
+  // A recording may be extended or stopped while it is watched.
+  showLive(notice) {
+    Object.assign(this.title, { frames: notice.frames, length_s: notice.frames * this.frameSeconds });
+    byId('seek').max = notice.frames - 1;
+    this.live.follow(notice);
+    this.showMarks();
+  }
+
   showNotice({ event, text, frame }) {
     const notices = byId('notices');
     notices.prepend(html('li', { class: event }, text));
@@ -167,6 +178,7 @@ export class Player {
   showPosition(frame) {
     byId('picture').dataset.frame = frame;
     this.subtitles.showAt((frame + 0.5) * this.frameSeconds);
+    this.live.showAt(frame);
     this.showBar(frame);
   }
 

@@ -248,6 +248,7 @@ export class Viewing {
       return;
     }
     this.view.showNotice(notice);
+    if ('live_edge' in notice) this.view.showLive(notice);
     this.pass = pass ?? this.pass;
     // A viewing that is over has no pass, so a reload cannot begin a retired film again.
     if (pass || event === 'closed') remember({ pass });

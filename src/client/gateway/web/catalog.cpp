@@ -75,6 +75,7 @@ nlohmann::json describe(const Title& title) {
           {"frames", title.timeline.extent.end},
           {"place_shift", title.place_shift},
           {"length_s", title.timeline.length()},
+          {"recording", title.timeline.is_growing(auth::wall_now())},
           {"audio_tracks", title.audio_tracks},
           {"audio_described", described},
           {"audio_roles", roles},

@@ -148,6 +148,7 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
       hls::Capacity::of(request["User-Agent"], services.cluster.budgets.bitrate_kbps);
   const hls::Request asked{.resource = *resource,
                            .start = cue->time,
+                           .starts_live = cue->is_live,
                            .trim = url.parameter("trim") == "1",
                            .cmcd = cmcd_of(url, request),
                            .capacity = capacity,

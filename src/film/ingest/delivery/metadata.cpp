@@ -22,7 +22,16 @@ absl::TimeZone load_zone(const std::string& name) {
       name);
 }
 
-// A date with no time of day stands for the midnight `days` after its start.
+// TOML has dates of its own, but people put them in quotes too.
+std::string text_of(const toml::node& node) {
+  if (const auto text = node.value<std::string>()) return *text;
+  std::ostringstream out;
+  out << toml::node_view(node);
+  return out.str();
+}
+
+}  // namespace
+
 std::chrono::sys_seconds parse_time(const std::string& text, int days, const std::string& local) {
   absl::Time time = absl::InfinitePast();
   const bool has_zone = absl::ParseTime("%E4Y-%m-%d%ET%H:%M:%E*S%Ez", text, &time, nullptr);
@@ -39,16 +48,6 @@ std::chrono::sys_seconds parse_time(const std::string& text, int days, const std
   }
   return std::chrono::sys_seconds(std::chrono::seconds(absl::ToUnixSeconds(time)));
 }
-
-// TOML has dates of its own, but people put them in quotes too.
-std::string text_of(const toml::node& node) {
-  if (const auto text = node.value<std::string>()) return *text;
-  std::ostringstream out;
-  out << toml::node_view(node);
-  return out.str();
-}
-
-}  // namespace
 
 void WrittenWindow::add(Bound bound) {
   parse_time(bound.second, 0, "UTC");

@@ -6,6 +6,10 @@
 
 namespace kvod::ingest {
 
+// In the zone `local`, unless it has its own. A date with no time of day stands for the midnight
+// `days` after its start. Throws Error.
+std::chrono::sys_seconds parse_time(const std::string& text, int days, const std::string& local);
+
 // A licence window as a sidecar spells it, which is the same in every time zone.
 class WrittenWindow {
  public:

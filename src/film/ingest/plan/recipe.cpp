@@ -84,14 +84,7 @@ std::vector<Recipe::Sound> plan_sound(const Film& film, double stream_kbps, bool
     if (dolby) twins.push_back({.track = sound.track, .channels = std::min(sound.channels, 2)});
   }
   streams.insert(streams.end(), twins.begin(), twins.end());
-  int channels = 0;
-  for (const Recipe::Sound& sound : streams) channels += sound.channels;
-  for (Recipe::Sound& sound : streams) {
-    if (sound.copied) continue;
-    sound.kbps =
-        static_cast<int>(sound.channels * std::clamp(stream_kbps * kMostAudioShare / channels,
-                                                     kLeastKbpsPerChannel, kKbpsPerChannel));
-  }
+  share_out_sound(streams, stream_kbps);
   return streams;
 }
 
@@ -158,29 +151,6 @@ Timeline divide_at_key_frames(const Film& film, Seconds longest_block) {
   throw DoesNotFit("it has no key frames at even steps of {} s or less", longest_block);
 }
 
-// It is tagged with the matrix that is usual at its size, so that players which ignore tags are
-// right too.
-PictureFormat encoded_format(const Film& film, double most_pixels) {
-  PictureFormat from = film.format;
-  if (film.turn.transpose) {
-    std::swap(from.width, from.height);
-    from.pixel_aspect = 1 / from.pixel_aspect;
-  }
-  const double scale =
-      std::min(shrink_to_hd(from), std::sqrt(most_pixels / static_cast<double>(from.area())));
-  const auto scaled = [scale](int side) {
-    return 2 * std::max(1, static_cast<int>(std::lround(side * scale / 2)));
-  };
-  const bool remapped = from.is_hdr() || from.has_wide_gamut();
-  PictureFormat to{.width = scaled(from.width),
-                   .height = scaled(from.height),
-                   .pixel_aspect = from.pixel_aspect,
-                   .primaries = remapped ? AVCOL_PRI_BT709 : from.primaries,
-                   .transfer = remapped ? AVCOL_TRC_BT709 : from.transfer};
-  to.matrix = usual_matrix(to.width, to.height);
-  return to;
-}
-
 }  // namespace
 
 Recipe copying(const Film& film, const Limits& limits) {
@@ -201,20 +171,60 @@ Recipe transcoding(const Film& film, double stream_kbps, double share) {
   const Timeline timeline{{frames_per_block, film.rate.num, film.rate.den},
                           {.end = frames_of(film)}};
   const std::vector<Recipe::Sound> sound = plan_sound(film, stream_kbps, false);
+  const Recipe::Encoding encoding = encoding_within(timeline, sound, stream_kbps, share);
+  PictureFormat upright = film.format;
+  if (film.turn.transpose) {
+    std::swap(upright.width, upright.height);
+    upright.pixel_aspect = 1 / upright.pixel_aspect;
+  }
+  return {.timeline = timeline,
+          .format = encoded_format(upright, encoding.kbps, fps),
+          .encoding = encoding,
+          .sound = sound};
+}
+
+void share_out_sound(std::vector<Recipe::Sound>& sound, double stream_kbps) {
+  int channels = 0;
+  for (const Recipe::Sound& each : sound) channels += each.channels;
+  for (Recipe::Sound& each : sound) {
+    if (each.copied) continue;
+    each.kbps =
+        static_cast<int>(each.channels * std::clamp(stream_kbps * kMostAudioShare / channels,
+                                                    kLeastKbpsPerChannel, kKbpsPerChannel));
+  }
+}
+
+Recipe::Encoding encoding_within(const Cadence& cadence, const std::vector<Recipe::Sound>& sound,
+                                 double stream_kbps, double share) {
+  const double fps = av_q2d({cadence.rate_num, cadence.rate_den});
   const double room = video_kbps(sound, fps, stream_kbps);
   if (room < kLeastVideoKbps) {
     throw Error("a stream of {} kbit/s is too small for a picture and {} audio tracks", stream_kbps,
-                film.tracks.sound.size());
+                sound.empty() ? 0 : std::ranges::max(sound, {}, &Recipe::Sound::track).track + 1);
   }
-
   // Over any stretch the encoder spends at most its rate plus one full buffer.
-  const Seconds window = timeline.blocks_nearest_a_second() * timeline.block_length();
+  const Seconds window = cadence.blocks_nearest_a_second() * cadence.block_length();
   const double buffer = share * room * kEncoderBuffer;
-  const double kbps = std::min(share * room - buffer / window, buffer * fps);
-  return {.timeline = timeline,
-          .format = encoded_format(film, kbps * 1000 / fps / kLeastBitsPerPixel),
-          .encoding = Recipe::Encoding{kbps, buffer},
-          .sound = sound};
+  return {std::min(share * room - buffer / window, buffer * fps), buffer};
+}
+
+// It is tagged with the matrix that is usual at its size, so that players which ignore tags are
+// right too.
+PictureFormat encoded_format(const PictureFormat& from, double kbps, double fps) {
+  const double most_pixels = kbps * 1000 / fps / kLeastBitsPerPixel;
+  const double scale =
+      std::min(shrink_to_hd(from), std::sqrt(most_pixels / static_cast<double>(from.area())));
+  const auto scaled = [scale](int side) {
+    return 2 * std::max(1, static_cast<int>(std::lround(side * scale / 2)));
+  };
+  const bool remapped = from.is_hdr() || from.has_wide_gamut();
+  PictureFormat to{.width = scaled(from.width),
+                   .height = scaled(from.height),
+                   .pixel_aspect = from.pixel_aspect,
+                   .primaries = remapped ? AVCOL_PRI_BT709 : from.primaries,
+                   .transfer = remapped ? AVCOL_TRC_BT709 : from.transfer};
+  to.matrix = usual_matrix(to.width, to.height);
+  return to;
 }
 
 }  // namespace kvod::ingest

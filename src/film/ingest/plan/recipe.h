@@ -33,4 +33,10 @@ Recipe copying(const Film& film, const Limits& limits);
 // Aims at `share` of what the stream leaves for pictures. Throws Error if that is too little.
 Recipe transcoding(const Film& film, double stream_kbps, double share);
 
+// The steps of that, which a live feed takes too. The first sets the rate of all that is encoded.
+void share_out_sound(std::vector<Recipe::Sound>& sound, double stream_kbps);
+Recipe::Encoding encoding_within(const Cadence& cadence, const std::vector<Recipe::Sound>& sound,
+                                 double stream_kbps, double share);
+PictureFormat encoded_format(const PictureFormat& from, double kbps, double fps);
+
 }  // namespace kvod::ingest

@@ -6,6 +6,7 @@ extern "C" {
 
 #include "film/ingest/read/blanks.h"
 #include "film/ingest/read/libav_versions.h"
+#include "film/media/ts/frame.h"
 
 namespace kvod::ingest {
 namespace {
@@ -42,17 +43,30 @@ Decoder::Decoder(const Input& input, int index) {
   av::check(avcodec_parameters_to_context(codec_.get(), stream.codecpar), "set up a decoder");
   pass_on_positions(*codec_);
   codec_->pkt_timebase = stream.time_base;
-  codec_->thread_count = kind->type == AVMEDIA_TYPE_VIDEO ? kDecoderThreads : 1;
+  if (kind->type == AVMEDIA_TYPE_VIDEO) crop_ = input.tags_of(index).crop;
+  open(*kind);
+}
+
+Decoder::Decoder(AVCodecID codec) {
+  const AVCodec* kind = avcodec_find_decoder(codec);
+  if (kind == nullptr) return;
+  codec_.reset(avcodec_alloc_context3(kind));
+  codec_->pkt_timebase = {1, media::ts::kTicksPerSecond};
+  codec_->thread_type = FF_THREAD_SLICE;
+  open(*kind);
+}
+
+void Decoder::open(const AVCodec& kind) {
+  codec_->thread_count = kind.type == AVMEDIA_TYPE_VIDEO ? kDecoderThreads : 1;
   // A frame is to carry only what its own bitstream says.
   codec_->sample_aspect_ratio = {0, 1};
   codec_->color_range = AVCOL_RANGE_UNSPECIFIED;
   codec_->colorspace = AVCOL_SPC_UNSPECIFIED;
   codec_->color_primaries = AVCOL_PRI_UNSPECIFIED;
   codec_->color_trc = AVCOL_TRC_UNSPECIFIED;
-  if (kind->type == AVMEDIA_TYPE_VIDEO) crop_ = input.tags_of(index).crop;
   // Data in SMPTE 302 is passed on as in any other PCM, so that the survey can name it.
   av::Options options{{"target_level", kDialogueLevel}, {"non_pcm_mode", "copy"}};
-  if (avcodec_open2(codec_.get(), kind, options.get()) < 0) codec_.reset();
+  if (avcodec_open2(codec_.get(), &kind, options.get()) < 0) codec_.reset();
 }
 
 void Decoder::send(const AVPacket* packet) {

@@ -10,6 +10,8 @@ namespace kvod::ingest {
 class Decoder {
  public:
   Decoder(const Input& input, int index);
+  // For a live stream of MPEG-TS. Its threads hold no picture back.
+  explicit Decoder(AVCodecID codec);
 
   bool works() const { return codec_ != nullptr; }
   const AVCodecContext& codec() const { return *codec_; }
@@ -24,6 +26,7 @@ class Decoder {
   bool has_woven() const { return weaver_.has_woven(); }
 
  private:
+  void open(const AVCodec& kind);
   av::Owned<AVFrame> receive_as_coded();
 
   std::optional<Rectangle> crop_;

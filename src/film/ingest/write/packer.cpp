@@ -7,12 +7,12 @@ namespace kvod::ingest {
 
 namespace ts = media::ts;
 
-Packer::Packer(const Title& title, const Recipe& recipe, double stream_kbps,
-               const std::filesystem::path& asset)
+Packer::Packer(const Title& title, const Recipe& recipe, double stream_kbps, Sink sink,
+               BlockIndex first)
     : recipe_(recipe),
       rate_check_(recipe.timeline, stream_kbps),
-      wrapper_(recipe.timeline, ts::audio_streams_of(title)),
-      writer_(asset, title.id, title.key) {}
+      wrapper_(recipe.timeline, ts::audio_streams_of(title), recipe.timeline.first_frame(first)),
+      sink_(std::move(sink)) {}
 
 void Packer::add(const ts::Frame& frame) {
   if (std::ssize(block_) == recipe_.timeline.frames_per_block) close_block();
@@ -24,12 +24,12 @@ void Packer::add(const ts::Frame& frame) {
   block_.push_back(std::move(bytes));
 }
 
-void Packer::finish() {
+Timeline Packer::finish() {
   if (block_.empty()) throw DoesNotFit("none of its pictures could be decoded");
   close_block();
   Timeline timeline = recipe_.timeline;
   timeline.extent.end = wrapper_.frames();
-  writer_.finish(timeline);
+  return timeline;
 }
 
 // A good master spends much on its key frames. Only a scan, which shows nothing else, needs less.
@@ -48,7 +48,7 @@ Bytes Packer::scan_block(const ts::Frame& key_frame, ByteView wrapped) const {
 void Packer::close_block() {
   const Bytes play = media::Frames::pack(block_);
   rate_check_.add(play.size(), scan_block_.size());
-  writer_.add(play, scan_block_);
+  sink_(play, scan_block_);
   block_.clear();
 }
 

@@ -2,7 +2,6 @@
 
 #include "film/ingest/plan/recipe.h"
 #include "film/ingest/write/wrapper.h"
-#include "film/media/asset.h"
 
 namespace kvod::ingest {
 
@@ -10,12 +9,15 @@ namespace kvod::ingest {
 // `finish` throw DoesNotFit at the first frame or block that breaks a rule in fit.h.
 class Packer {
  public:
+  // Takes the plaintexts of the next block of each track.
+  using Sink = std::function<void(ByteView play, ByteView scan)>;
+
   // It keeps the reference to the recipe.
-  Packer(const Title& title, const Recipe& recipe, double stream_kbps,
-         const std::filesystem::path& asset);
+  Packer(const Title& title, const Recipe& recipe, double stream_kbps, Sink sink,
+         BlockIndex first = 0);
 
   void add(const media::ts::Frame& frame);
-  void finish();
+  Timeline finish();
 
   Seconds packed() const { return recipe_.timeline.time_of(wrapper_.frames()); }
 
@@ -26,7 +28,7 @@ class Packer {
   const Recipe& recipe_;
   RateCheck rate_check_;
   Wrapper wrapper_;
-  media::AssetWriter writer_;
+  Sink sink_;
   std::vector<Bytes> block_;
   Bytes scan_block_;
 };

@@ -49,11 +49,15 @@ std::string picture_filters(const PictureFormat& to, double peak_nits, AVFrame& 
   std::string chain = Filter::source_of_pictures(frame);
   // The deinterlacer counts time in halves.
   if (stream.pictures.has_fields) chain += ",yadif=mode=send_field:deint=interlaced,settb=AVTB";
+  return chain + fitting_filters(from, to, peak_nits, stream.pictures.turn);
+}
 
-  const Turn turn = stream.pictures.turn;
+std::string fitting_filters(const PictureFormat& from, const PictureFormat& to, double peak_nits,
+                            Turn turn) {
   const auto [width, height] = size_within(to, turn.transpose ? 1 / from.shape() : from.shape());
-  chain += "," + (turn.transpose ? scale_and_recolour(from, to, peak_nits, height, width)
-                                 : scale_and_recolour(from, to, peak_nits, width, height));
+  std::string chain =
+      "," + (turn.transpose ? scale_and_recolour(from, to, peak_nits, height, width)
+                            : scale_and_recolour(from, to, peak_nits, width, height));
   chain += "format=yuv420p" + turn.filters();
   if (width != to.width || height != to.height) {
     chain += fmt::format(",pad={}:{}:-1:-1", to.width, to.height);

@@ -117,11 +117,7 @@ class EncodedPictures : public Pictures {
               captions_.take_from(frame);
               return picture_filters(recipe.format, film.peak_nits, frame, stream, number);
             }),
-        encoder_(open_x264(
-            recipe, "faster",
-            fmt::format("keyint={}:scenecut=0:bframes=0:vbv-maxrate={:.0f}:vbv-bufsize={:.0f}",
-                        timeline_.frames_per_block, recipe.encoding->kbps,
-                        recipe.encoding->buffer_kbit))),
+        encoder_(open_encoder(recipe, "faster")),
         coming_(converter_.next()) {}
 
   std::optional<ts::Frame> next() override {
@@ -170,6 +166,15 @@ class EncodedPictures : public Pictures {
 };
 
 }  // namespace
+
+av::Owned<AVCodecContext> open_encoder(const Recipe& recipe, const char* preset,
+                                       std::string_view parameters) {
+  return open_x264(
+      recipe, preset,
+      fmt::format("{}keyint={}:scenecut=0:bframes=0:vbv-maxrate={:.0f}:vbv-bufsize={:.0f}",
+                  parameters, recipe.timeline.frames_per_block, recipe.encoding->kbps,
+                  recipe.encoding->buffer_kbit));
+}
 
 // No frame can be larger than the encoder's buffer, which must hold one frame's time of its rate.
 Bytes shrink_key_frame(ByteView picture, const Recipe& recipe, double bytes) {

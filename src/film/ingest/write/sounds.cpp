@@ -68,8 +68,8 @@ class CopiedSounds : public Sounds {
 
 class EncodedSounds : public Sounds {
  public:
-  EncodedSounds(const SoundTrack& track, const Recipe::Sound& recipe)
-      : mixer_(track, recipe.channels),
+  EncodedSounds(const Recipe::Sound& recipe, SampleSource source)
+      : source_(std::move(source)),
         encoder_(avcodec_alloc_context3(avcodec_find_encoder(AV_CODEC_ID_AAC))) {
     encoder_->sample_fmt = AV_SAMPLE_FMT_FLTP;
     encoder_->sample_rate = kRate;
@@ -88,12 +88,12 @@ class EncodedSounds : public Sounds {
 
  private:
   const AVFrame* next_frame() {
-    sent_ = mixer_.next();
+    sent_ = source_();
     if (sent_) sent_->pts = std::exchange(end_, end_ + sent_->nb_samples);
     return sent_.get();
   }
 
-  Mixer mixer_;
+  SampleSource source_;
   av::Owned<AVCodecContext> encoder_;
   AdtsWrapper adts_;
   av::Owned<AVFrame> sent_;
@@ -104,7 +104,12 @@ class EncodedSounds : public Sounds {
 
 std::unique_ptr<Sounds> make_sounds(const SoundTrack& track, const Recipe::Sound& recipe) {
   if (recipe.copied) return std::make_unique<CopiedSounds>(*track.streams()[0]);
-  return std::make_unique<EncodedSounds>(track, recipe);
+  return encode_sounds(
+      recipe, [mixer = std::make_shared<Mixer>(track, recipe.channels)] { return mixer->next(); });
+}
+
+std::unique_ptr<Sounds> encode_sounds(const Recipe::Sound& recipe, SampleSource source) {
+  return std::make_unique<EncodedSounds>(recipe, std::move(source));
 }
 
 }  // namespace kvod::ingest

@@ -18,4 +18,8 @@ class Sounds {
 
 std::unique_ptr<Sounds> make_sounds(const SoundTrack& track, const Recipe::Sound& recipe);
 
+// Gives planar floats at 48 kHz, 1,024 samples at a time, and then null.
+using SampleSource = std::function<av::Owned<AVFrame>()>;
+std::unique_ptr<Sounds> encode_sounds(const Recipe::Sound& recipe, SampleSource source);
+
 }  // namespace kvod::ingest

@@ -46,11 +46,20 @@ void Sender::ride(Time now, StreamId id, sharing::RiderId rider, const BlockSet&
   const auto found = streams_.find(id);
   Client* client = client_of(rider);
   if (found == streams_.end() || client == nullptr) return;
+  follow_extension(found->second.course().title);
   Stream& stream = found->second;
   if (stream.ride(now, rider_of(*client, rider), blocks)) {
     client->seats.emplace(stream.course().title, Seat{rider, &stream});
   }
   ticks_.fire_soon(stream);
+}
+
+// The streams of a recording that is extended may run on to its new end.
+void Sender::follow_extension(TitleId title) {
+  Extent& extent = by_title_.at(title).timeline.extent;
+  if (const Title* known = extent.live_since ? directory_.find(title) : nullptr) {
+    extent.end = std::max(extent.end, known->timeline.extent.end);
+  }
 }
 
 void Sender::close(Time now, StreamId id) {

@@ -107,6 +107,7 @@ class Sender final : public sharing::Streams {
   void hear(Time now, const report::LineBusy& report);
   void hear(Time now, const report::Event& report);
 
+  void follow_extension(TitleId title);
   Client* find_client(ReceiverId id);
   Client* client_of(sharing::RiderId rider) { return find_client(hop_.receiver_of(rider)); }
   const Rider* find_rider(sharing::RiderId id) const;

@@ -89,6 +89,19 @@ bool Keeper::is_worth_retaining(const Film& film) const {
          apart > (film.retained ? kToGoOn : kToBegin) * std::max(even, 1.0);
 }
 
+void Keeper::resize(Film& film, const Extent& extent) {
+  const auto count = [&](double sign) {
+    if (film.whole) wholes_ += sign * whole_size(film);
+    if (film.retained) retained_ += sign * play_size(film);
+  };
+  const BlockIndex old_end = film.timeline.blocks();
+  count(-1);
+  film.timeline.extent = extent;
+  count(1);
+  if (film.whole) film.unfilled[raw(Track::kScan)].insert({old_end, film.timeline.blocks()});
+  for (BlockSet& unfilled : film.unfilled) unfilled = unfilled & film.all();
+}
+
 void Keeper::review(Film& film, Time now) {
   const bool keeps = !film.is_resident(Track::kPlay) && now >= film.shed_until;
   const bool whole = !film.is_resident(Track::kPlay) && wants_whole(film);

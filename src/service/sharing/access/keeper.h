@@ -19,6 +19,7 @@ class Keeper {
   // A viewer begins to play here, with nothing in hand.
   void land(Film& film, BlockIndex block, Time now);
   // Brings `kept` and `whole` up to date, and orders the film that the node lacks for them.
+  void resize(Film& film, const Extent& extent);
   void review(Film& film, Time now);
   // How much to keep behind so many viewers who sit together.
   Seconds history(const Film& film, int crowd) const;

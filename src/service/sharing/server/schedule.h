@@ -50,6 +50,14 @@ class Schedule {
     return streams_.try_emplace(last_id_, std::move(stream)).first->second;
   }
 
+  // The streams of a recording that is extended may run on to its new end.
+  void lengthen(const Title& title) {
+    const auto found = titles_.find(title.id);
+    if (found == titles_.end()) return;
+    FrameIndex& end = found->second.timeline.extent.end;
+    end = std::max(end, title.timeline.extent.end);
+  }
+
   void close(const Stream& stream) {
     const auto title = titles_.find(stream.title);
     title->second.streams.erase({stream.phase, stream.id});

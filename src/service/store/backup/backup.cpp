@@ -27,7 +27,8 @@ constexpr Duration kPatience = std::chrono::seconds(15);
 // The catalog is merged with what is newer. Whatever else a backup holds is put back as it is.
 bool is_of_the_catalog(const std::string& key) {
   return !key.starts_with(keys::kViewings) && !key.starts_with(keys::kRecords) &&
-         !key.starts_with(keys::kOrders) && !key.starts_with(keys::kAttached);
+         !key.starts_with(keys::kOrders) && !key.starts_with(keys::kAttached) &&
+         !key.starts_with(keys::kCaptures);
 }
 
 // Takes entries in the order of a backup, where a pack comes after the keys that hide parts of it.
@@ -242,8 +243,8 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   };
   for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::slice(slice)));
   for (const Json& range : find_record_ranges(client, config.keep)) add_all(range);
-  for (const std::string_view prefix :
-       {keys::kOrders, keys::kOldTitles, keys::kFilms, keys::kPurged, keys::kZone}) {
+  for (const std::string_view prefix : {keys::kOrders, keys::kOldTitles, keys::kFilms,
+                                        keys::kPurged, keys::kZone, keys::kCaptures}) {
     add_all(keys_under(prefix));
   }
   for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::attached_in(slice)));

@@ -1,0 +1,146 @@
+#include "film/capture/cut/cutter.h"
+
+#include <future>
+
+#include "film/capture/cut/format.h"
+#include "film/capture/cut/pictures.h"
+#include "film/capture/cut/sounds.h"
+#include "film/ingest/read/language.h"
+#include "film/ingest/write/packer.h"
+
+namespace kvod::capture {
+namespace {
+
+namespace ts = media::ts;
+
+constexpr std::size_t kMostSoundTracks = 4;
+
+// Each block keeps to the stream's rate by itself, since its neighbors may be another recorder's.
+Cutter::Block pack(const Order& order, BlockIndex block, const ingest::Recipe& recipe,
+                   std::vector<ts::Frame> frames,
+                   const std::vector<std::vector<ts::Sound>>& sounds) {
+  constexpr double kMostOfTheStream = 0.99;  // wrapping the whole film may take a little more
+  Cutter::Block packed;
+  ingest::Packer packer(
+      title_of(order), recipe, order.stream_kbps(),
+      [&](ByteView play, ByteView scan) {
+        packed.play.assign(play.begin(), play.end());
+        packed.scan.assign(scan.begin(), scan.end());
+      },
+      block);
+  for (std::size_t place = 0; place < frames.size(); ++place) {
+    frames[place].sounds = sounds[place];
+    frames[place].decoded_early = to_ticks(recipe.decoded_early);
+    packer.add(frames[place]);
+  }
+  packer.finish();
+  if (static_cast<double>(packed.play.size()) >
+      kMostOfTheStream * bytes_per_s(order.stream_kbps()) * recipe.timeline.block_length()) {
+    throw ingest::DoesNotFit("a block is too large for one stream");
+  }
+  return packed;
+}
+
+}  // namespace
+
+void Cutter::add(Backlog packets) {
+  while (!packets.empty()) {
+    FeedPacket packet = packets.pop();
+    if (!packet.sound_track) {
+      pictures_.add(std::move(packet));
+    } else if (const std::size_t track = *packet.sound_track; track < kMostSoundTracks) {
+      while (sounds_.size() <= track) sounds_.emplace_back();
+      sounds_[track].add(std::move(packet));
+    }
+  }
+}
+
+std::optional<Format> Cutter::survey(Date from, double stream_kbps) {
+  std::optional<Format> format = find_format(pictures_, from, stream_kbps);
+  for (SoundReel& sound : sounds_) {
+    sound.wind_to(from);
+    if (format) format->add_audio_tracks(ingest::language_code(sound.language()));
+  }
+  return format;
+}
+
+void Cutter::wind_to(const Order& order, BlockIndex block, const Cursor& from) {
+  pictures_.drop_through(static_cast<Ticks>(from.last_pts()));
+  const Timeline timeline = timeline_of(order);
+  const Date on_air = air_date(timeline, timeline.first_frame(block));
+  const std::deque<Picture>& next = pictures_.first(1);
+  for (SoundReel& sound : sounds_) {
+    sound.wind_to(next.empty() ? on_air : std::min(on_air, next.front().stamp.arrival));
+  }
+}
+
+Layout Cutter::plan(const Order& order, BlockIndex block, const Cursor& from) {
+  wind_to(order, block, from);
+  const Timeline timeline = timeline_of(order);
+  // A feed that has gone over to a higher rate takes more than a picture for each frame.
+  constexpr std::size_t kMostForAFrame = 5;
+  const std::size_t frames = timeline.frames_per_block;
+  for (std::size_t wanted = frames;; wanted += frames) {
+    std::vector<Stamp> stamps;
+    for (const Picture& picture : pictures_.first(wanted)) stamps.push_back(picture.stamp);
+    Layout layout = lay_out(timeline, block, from, stamps, order.format().keeps_pictures());
+    if (!layout.ran_dry || stamps.size() < wanted || wanted == kMostForAFrame * frames) {
+      return layout;
+    }
+  }
+}
+
+bool Cutter::awaits_sound(const Order& order, BlockIndex block, const Layout& layout,
+                          Date now) const {
+  const Ticks needed = static_cast<Ticks>(layout.cursor.offset()) +
+                       to_ticks(timeline_of(order).start_of(block + 1) + kSoundLookahead);
+  return std::ranges::any_of(
+      sounds_, [&](const SoundReel& sound) { return sound.lacks_until(needed, now); });
+}
+
+Cutter::Block Cutter::cut(const Order& order, BlockIndex block, const Layout& layout) {
+  const ingest::Recipe recipe = recipe_of(order);
+  while (sounds_.size() < recipe.sound.size()) sounds_.emplace_back();
+  std::vector<const Picture*> shown;
+  shown.reserve(layout.frames.size());
+  for (const Layout::Frame& frame : layout.frames) {
+    shown.push_back(frame.picture ? &pictures_.first(0)[*frame.picture] : nullptr);
+  }
+
+  // One after another, these steps take longer than a block of HD lasts. Decoding the next block's
+  // pictures leaves those that are shown where they are.
+  const std::future decoding =
+      std::async(std::launch::async, [this, count = 2 * shown.size()] { pictures_.first(count); });
+  const std::shared_future sounds =
+      std::async(std::launch::async, [&] {
+        std::vector<std::vector<ts::Sound>> encoded(layout.frames.size());
+        for (const ingest::Recipe::Sound& track : recipe.sound) {
+          encode_sound(sounds_[track.track], track, recipe.timeline, block, layout, encoded);
+        }
+        return encoded;
+      }).share();
+
+  // Whatever the feed has sent, some way of making the block must work.
+  enum class Way : std::uint8_t { kKeep, kEncode, kEncodeTightly, kSlate };
+  for (Way way = order.format().keeps_pictures() ? Way::kKeep : Way::kEncode;;
+       way = static_cast<Way>(raw(way) + 1)) {
+    if (way == Way::kSlate) std::ranges::fill(shown, nullptr);
+    const ingest::Recipe tried =
+        way == Way::kKeep ? recipe
+                          : encoding(recipe, order.stream_kbps(), way == Way::kEncode ? 1 : 0.6);
+    try {
+      std::vector<ts::Frame> frames =
+          way == Way::kKeep ? keep_pictures(shown, tried) : encode_pictures(shown, tried);
+      Block made = pack(order, block, tried, std::move(frames), sounds.get());
+      made.cursor = layout.cursor;
+      made.kept = way == Way::kKeep;
+      made.missing = static_cast<int>(std::ranges::count(shown, nullptr));
+      decoding.wait();
+      return made;
+    } catch (const Error&) {
+      if (way == Way::kSlate) throw;
+    }
+  }
+}
+
+}  // namespace kvod::capture

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "film/capture/cut/picture_reel.h"
+#include "film/capture/cut/sound_reel.h"
+#include "film/capture/order.pb.h"
+
+namespace kvod::capture {
+
+// Makes a feed into blocks. It keeps no clock of its own: each block follows from the feed and the
+// cursor of the block before, whichever recorder cut that. It does no I/O.
+class Cutter {
+ public:
+  struct Block {
+    Bytes play;  // plaintext, like the next
+    Bytes scan;
+    Cursor cursor;
+    bool kept = false;  // its pictures are the feed's own
+    int missing = 0;    // frames for which the feed had no picture
+  };
+
+  void add(Backlog packets);
+
+  // The format of a recording that begins at about `from`, once enough of the feed has come to
+  // tell. What came well before that is dropped.
+  std::optional<Format> survey(Date from, double stream_kbps);
+
+  // These need an order that has its format.
+  // `from` is the cursor of the block before, and what that has recorded is dropped.
+  Layout plan(const Order& order, BlockIndex block, const Cursor& from);
+  bool awaits_sound(const Order& order, BlockIndex block, const Layout& layout, Date now) const;
+  // Of the latest plan. What the feed cannot give is a still picture or the slate, and silence.
+  Block cut(const Order& order, BlockIndex block, const Layout& layout);
+
+ private:
+  void wind_to(const Order& order, BlockIndex block, const Cursor& from);
+
+  PictureReel pictures_;
+  std::deque<SoundReel> sounds_;
+};
+
+}  // namespace kvod::capture

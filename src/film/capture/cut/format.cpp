@@ -1,0 +1,168 @@
+#include "film/capture/cut/format.h"
+
+#include "film/ingest/read/libav_versions.h"
+#include "film/media/ts/muxer.h"
+
+namespace kvod::capture {
+namespace {
+
+namespace ts = media::ts;
+
+constexpr std::size_t kPicturesForARate = 9;
+// Two of the longest groups that are kept.
+constexpr Seconds kSurveyed = 2 * ingest::kLongestUsualBlock + 0.2;
+constexpr Seconds kMostBeforeTheStart = 1;
+// An encoder that begins each block with a full buffer spends that once a block, and not once a
+// second.
+constexpr double kShareForOneBlock = 0.78;
+
+// A lost picture makes a step longer, and so does a repeated field.
+AVRational rate_of(const std::deque<Picture>& pictures) {
+  std::vector<Ticks> steps;
+  for (std::size_t next = 1; next < pictures.size(); ++next) {
+    steps.push_back(ticks_between(pictures[next - 1].stamp.pts, pictures[next].stamp.pts));
+  }
+  std::ranges::sort(steps);
+  double fps = 1 / seconds_of(std::max<Ticks>(steps[steps.size() / 4], 1));
+  while (fps > ingest::kMostFps + 0.5) fps /= 2;
+  fps = std::max(fps, ingest::kLeastFps);
+  const auto whole = static_cast<int>(std::lround(fps));
+  const bool is_ntsc = whole % 6 == 0 && std::abs(fps * 1.001 - whole) < std::abs(fps - whole);
+  return is_ntsc ? AVRational{whole * 1000, 1001} : AVRational{whole, 1};
+}
+
+// Sets the blocks to the feed's own groups, if those are even, closed and fit a stream.
+void try_to_keep(std::span<const FeedPacket> packets, const Picture& sample, double stream_kbps,
+                 Format& format) {
+  constexpr double kMostForPictures = 0.9;
+  constexpr double kNtscSlack = 1.0011;
+  const auto shape = ingest::PictureFormat::of(*sample.frame);
+  if (sample.codec != AV_CODEC_ID_H264 || shape.pixels != AV_PIX_FMT_YUV420P || shape.full_range ||
+      shape.is_hdr() || shape.has_wide_gamut() || shape.width > ingest::kMostWidth ||
+      shape.height > ingest::kMostCodedHeight ||
+      shape.matrix != ingest::usual_matrix(shape.width, shape.height) ||
+      ingest::scan_of(*sample.frame) != ingest::Scan::kProgressive) {
+    return;
+  }
+  Cadence cadence{1, format.rate_num(), format.rate_den()};
+  std::vector<std::int64_t> keys;
+  std::int64_t held_back = 0;
+  double bytes = 0;
+  for (std::int64_t number = 0; number < std::ssize(packets); ++number) {
+    const AVPacket& coded = *packets[number].coded;
+    bytes += coded.size;
+    if (ts::traits_of({coded.data, coded.data + coded.size}).stands_alone()) keys.push_back(number);
+    if (keys.empty()) continue;
+    const Ticks since_key = ticks_between(packets[keys.back()].coded->pts, wrap(coded.pts));
+    const std::int64_t shown_as = std::lround(seconds_of(since_key) / cadence.time_of(1));
+    held_back = std::max(held_back, number - keys.back() - shown_as);
+  }
+  if (keys.size() < 2) return;
+  const std::int64_t group = keys[1] - keys[0];
+  const auto is_uneven = [group](std::int64_t key, std::int64_t next) {
+    return next - key != group;
+  };
+  cadence.frames_per_block = static_cast<int>(
+      group * std::llround(std::ceil(ingest::kShortestBlock / cadence.time_of(group))));
+  if (std::ranges::adjacent_find(keys, is_uneven) != keys.end() ||
+      cadence.block_length() > ingest::kLongestUsualBlock * kNtscSlack ||
+      to_ticks(cadence.time_of(held_back)) > ts::Muxer::kEarliestDecoding ||
+      bytes > kMostForPictures * bytes_per_s(stream_kbps) * cadence.time_of(std::ssize(packets))) {
+    return;
+  }
+  format.set_keeps_pictures(true);
+  format.set_frames_per_block(cadence.frames_per_block);
+  format.set_held_back(static_cast<int>(held_back));
+  format.set_width(shape.width);
+  format.set_height(shape.height);
+}
+
+}  // namespace
+
+std::optional<Format> find_format(PictureReel& reel, Date from, double stream_kbps) {
+  reel.drop_while([&](const Picture& picture) {
+    return picture.stamp.arrival < after(from, -kMostBeforeTheStart);
+  });
+  if (reel.first(1).empty()) return std::nullopt;
+  const std::vector<FeedPacket> packets = reel.coded();
+  const Date first_arrival = reel.first(1).front().stamp.arrival;
+  if (packets.empty() || packets.back().arrival < after(first_arrival, kSurveyed)) {
+    return std::nullopt;
+  }
+  const std::deque<Picture>& pictures = reel.first(kPicturesForARate);
+  if (pictures.size() < kPicturesForARate) return std::nullopt;
+
+  const AVRational rate = rate_of(pictures);
+  const auto shape = ingest::PictureFormat::of(*pictures.front().frame);
+  const ingest::PictureFormat encoded =
+      ingest::encoded_format(shape, kShareForOneBlock * stream_kbps, av_q2d(rate));
+  Format format;
+  format.set_rate_num(rate.num);
+  format.set_rate_den(rate.den);
+  format.set_frames_per_block(static_cast<int>(av_q2d(rate) * ingest::kUsualBlock));
+  format.set_width(encoded.width);
+  format.set_height(encoded.height);
+  format.set_pixel_aspect(shape.pixel_aspect);
+  try_to_keep(packets, pictures.front(), stream_kbps, format);
+  if (format.keeps_pictures()) {
+    reel.drop_while([](const Picture& picture) { return picture.stamp.since_key != 0; });
+    if (reel.first(1).empty()) return std::nullopt;
+  }
+  format.set_first_pts(reel.first(1).front().stamp.pts);
+  format.set_live_since_ms(ms_of(reel.first(1).front().stamp.arrival));
+  return format;
+}
+
+Timeline timeline_of(const Order& order) {
+  const Format& format = order.format();
+  Timeline timeline{{format.frames_per_block(), format.rate_num(), format.rate_den()},
+                    {.live_since = date_of_ms(format.live_since_ms())}};
+  const double blocks = timeline.on_air(date_of_ms(order.until_ms())) / timeline.block_length();
+  timeline.extent.end =
+      timeline.first_frame(std::max(1, static_cast<BlockIndex>(std::ceil(blocks))));
+  return timeline;
+}
+
+Title title_of(const Order& order) {
+  const auto& languages = order.format().audio_tracks();
+  Title title{.id = TitleId{order.id()},
+              .name = order.name(),
+              .timeline = timeline_of(order),
+              .audio_tracks = {languages.begin(), languages.end()},
+              .film_id = order.film_id()};
+  std::ranges::copy(order.key(), title.key.begin());
+  title.audio_traits.assign(languages.size(), {AudioCodec::kAac, 2});
+  return title;
+}
+
+Cursor first_cursor(const Order& order) {
+  Cursor cursor;
+  cursor.set_offset(order.format().first_pts());
+  cursor.set_last_pts(wrap(static_cast<Ticks>(order.format().first_pts()) - 1));
+  cursor.set_writer(order.feeds(0).recorder());
+  return cursor;
+}
+
+ingest::Recipe recipe_of(const Order& order) {
+  const Format& format = order.format();
+  ingest::Recipe recipe{
+      .timeline = timeline_of(order),
+      .format = {.width = format.width(),
+                 .height = format.height(),
+                 .pixel_aspect = format.pixel_aspect(),
+                 .matrix = ingest::usual_matrix(format.width(), format.height())}};
+  recipe.decoded_early = recipe.timeline.time_of(format.held_back());
+  for (int track = 0; track < format.audio_tracks_size(); ++track) {
+    recipe.sound.push_back({.track = recipe.sound.size(), .channels = 2});
+  }
+  ingest::share_out_sound(recipe.sound, order.stream_kbps());
+  return recipe;
+}
+
+ingest::Recipe encoding(ingest::Recipe recipe, double stream_kbps, double share) {
+  recipe.encoding = ingest::encoding_within(recipe.timeline, recipe.sound, stream_kbps,
+                                            share * kShareForOneBlock);
+  return recipe;
+}
+
+}  // namespace kvod::capture

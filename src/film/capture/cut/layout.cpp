@@ -1,0 +1,61 @@
+#include "film/capture/cut/layout.h"
+
+namespace kvod::capture {
+namespace {
+
+// A feed's pictures arrive unevenly, by up to a decoder's buffer.
+constexpr Seconds kMostJitter = 1;
+
+}  // namespace
+
+Date air_date(const Timeline& timeline, FrameIndex frame) {
+  return after(timeline.extent.live_since.value_or(Date{}), timeline.time_of(frame));
+}
+
+Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
+               std::span<const Stamp> pictures, bool keeps_groups) {
+  Layout layout{.cursor = from};
+  Cursor& cursor = layout.cursor;
+  cursor.set_flawed(false);
+  const Ticks step = to_ticks(timeline.time_of(1));
+  std::size_t next = 0;
+  for (int place = 0; place < timeline.frames_per_block; ++place) {
+    const FrameIndex number = timeline.first_frame(block) + place;
+    const Ticks time = to_ticks(timeline.time_of(number));
+    const auto offset = static_cast<Ticks>(cursor.offset());
+    const auto early_by = [&](const Stamp& picture) {
+      return ticks_between(offset + time, picture.pts);
+    };
+    // A feed that has gone over to a higher rate has pictures between the frames.
+    const auto lies_between = [&](const Stamp& picture) {
+      return early_by(picture) < -step / 2 + 2 && early_by(picture) > -step * 3 / 2 &&
+             ticks_between(static_cast<Ticks>(cursor.last_pts()), picture.pts) > 0;
+    };
+    while (next < pictures.size() && lies_between(pictures[next])) ++next;
+
+    Layout::Frame& frame = layout.frames.emplace_back(Layout::Frame{.offset = offset});
+    if (next == pictures.size()) {
+      layout.ran_dry = true;
+      cursor.set_flawed(true);
+      continue;
+    }
+    const Stamp& picture = pictures[next];
+    const Ticks early = early_by(picture);
+    const bool on_time = std::abs(early) < step / 2 + 2;
+    if (!on_time || picture.damaged) cursor.set_flawed(true);
+    if (!on_time) {
+      const Seconds arrived = to_seconds(picture.arrival - air_date(timeline, number));
+      if (early > 0 && seconds_of(early) <= arrived + kMostJitter) continue;
+      frame.offset.reset();
+      if (arrived > timeline.time_of(1)) continue;
+      if (keeps_groups && picture.since_key % timeline.frames_per_block != place) continue;
+      frame.offset = wrap(picture.pts - time);
+      cursor.set_offset(*frame.offset);
+    }
+    frame.picture = next++;
+    cursor.set_last_pts(picture.pts);
+  }
+  return layout;
+}
+
+}  // namespace kvod::capture

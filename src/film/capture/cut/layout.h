@@ -1,0 +1,42 @@
+#pragma once
+
+#include <span>
+
+#include "film/capture/feed/clock.h"
+#include "film/recording/recording.pb.h"
+
+namespace kvod::capture {
+
+using recording::Cursor;
+
+// What the layout needs to know of a decoded picture.
+struct Stamp {
+  Ticks pts = 0;
+  Date arrival;
+  std::int64_t since_key = 0;  // pictures, in the order of showing
+  bool damaged = false;
+};
+
+// Which picture of the feed each frame of one block shows.
+struct Layout {
+  struct Frame {
+    std::optional<std::size_t> picture;
+    std::optional<Ticks> offset;  // of the feed's clock, where its sound is to be found
+  };
+
+  std::vector<Frame> frames;
+  Cursor cursor;         // where it leaves off
+  bool ran_dry = false;  // so pictures that have yet to come would change it
+};
+
+// The one rule for loss, dropouts, restarts, jumps and wraps of the clock. A picture goes where its
+// timestamp puts it, unless that frame has passed, or is further ahead than the picture's arrival
+// bears out. Then the clock is set anew, so that the picture goes where its arrival puts it.
+// `pictures` are the ones not yet recorded, in the order of showing. With `keeps_groups`, a new
+// clock puts the feed's key frames on the blocks' first frames.
+Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
+               std::span<const Stamp> pictures, bool keeps_groups);
+
+Date air_date(const Timeline& timeline, FrameIndex frame);
+
+}  // namespace kvod::capture

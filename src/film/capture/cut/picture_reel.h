@@ -1,0 +1,54 @@
+#pragma once
+
+#include "film/capture/cut/layout.h"
+#include "film/capture/feed/backlog.h"
+#include "film/ingest/read/decoder.h"
+
+namespace kvod::capture {
+
+struct Picture {
+  Stamp stamp;
+  av::Owned<AVFrame> frame;
+  std::shared_ptr<const AVPacket> coded;
+  std::int64_t number = 0;  // of that packet, in the order of decoding
+  AVCodecID codec = AV_CODEC_ID_NONE;
+};
+
+// A feed's pictures that have yet to be recorded. They are decoded only as they are needed, so a
+// backlog takes no more memory than the feed did.
+class PictureReel {
+ public:
+  void add(FeedPacket packet) { waiting_.push(std::move(packet)); }
+
+  // At least so many, if they have come. In the order of showing.
+  const std::deque<Picture>& first(std::size_t count);
+  void drop_while(const std::function<bool(const Picture&)>& is_past);
+  // The picture with this time has been recorded, and so have all before it.
+  void drop_through(Ticks pts);
+
+  // Those that are not decoded yet, and those of the present group of pictures that are.
+  std::vector<FeedPacket> coded() const;
+
+ private:
+  struct Sent {
+    FeedPacket packet;
+    std::int64_t number = 0;
+  };
+
+  bool decode_one();
+  void receive();
+  void flush();
+
+  Backlog waiting_;
+  std::deque<Picture> decoded_;
+  std::optional<ingest::Decoder> decoder_;
+  AVCodecID codec_ = AV_CODEC_ID_NONE;
+  std::vector<FeedPacket> group_;  // since the last key frame
+  std::deque<Sent> unshown_;       // in the decoder
+  std::int64_t packets_ = 0;
+  std::int64_t since_key_ = 0;
+  bool damaged_ = false;  // until the next key frame
+  std::optional<Ticks> dropped_through_;
+};
+
+}  // namespace kvod::capture

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "film/capture/feed/backlog.h"
+#include "film/ingest/read/decoder.h"
+#include "film/ingest/read/filter.h"
+
+namespace kvod::capture {
+
+// One audio track of a feed, in stereo at 48 kHz, to be looked up by the feed's clock.
+class SoundReel {
+ public:
+  static constexpr int kRate = media::ts::SoundFormat().sample_rate;
+  using Samples = std::array<std::vector<float>, 2>;
+
+  void add(FeedPacket packet);
+  // Keeps at hand the sound that came with pictures of about this date, and drops what is older.
+  void wind_to(Date arrival);
+
+  // Whether more sound up to that time can be expected soon.
+  bool lacks_until(Ticks time, Date now) const;
+  // Overwrites [from, until) of `out`, whose sample 0 is at the feed's `time`, where it has sound.
+  void copy(double time, std::ptrdiff_t from, std::ptrdiff_t until, Samples& out) const;
+
+  const std::string& language() const { return language_; }
+
+ private:
+  struct Run {
+    double time = 0;  // in ticks, of which a sample has no whole number
+    Date arrival;
+    av::Owned<AVFrame> frame;
+
+    double end() const;
+  };
+
+  void decode(const FeedPacket& packet);
+
+  std::string language_ = "und";
+  std::optional<Date> last_arrival_;
+  Backlog waiting_;
+  std::deque<Run> runs_;
+  std::optional<ingest::Decoder> decoder_;
+  AVCodecID codec_ = AV_CODEC_ID_NONE;
+  std::optional<ingest::Filter> filter_;
+  std::string chain_;
+};
+
+}  // namespace kvod::capture

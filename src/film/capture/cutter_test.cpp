@@ -1,0 +1,330 @@
+// A feed of numbered pictures and a tone, in virtual time, through the reader and the cutter.
+
+#include "film/capture/cut/cutter.h"
+
+#include <gmock/gmock.h>
+
+#include <numbers>
+#include <numeric>
+
+#include "base/core/random.h"
+#include "film/capture/cut/format.h"
+#include "film/ingest/write/encoder.h"
+#include "film/ingest/write/pictures.h"
+#include "film/ingest/write/sounds.h"
+#include "film/media/ts/muxer.h"
+
+namespace kvod::capture {
+namespace {
+
+namespace ts = media::ts;
+
+constexpr Cadence kCadence;
+constexpr int kSide = 64;
+constexpr int kBits = 8;
+constexpr int kPictures = 192;
+constexpr int kSlate = -1;
+constexpr double kStreamKbps = 1000;
+constexpr double kToneHz = 437;  // so that no frame or block holds whole periods
+constexpr Seconds kBegins = 1'800'000'000;
+
+double tone_at(std::int64_t sample) {
+  return 0.5 *
+         std::sin(2 * std::numbers::pi * kToneHz * static_cast<double>(sample) / SoundReel::kRate);
+}
+
+// Its upper half has a cell for each bit, and its lower half is white, which the slate is not.
+av::Owned<AVFrame> draw(int number) {
+  av::Owned<AVFrame> frame(av_frame_alloc());
+  frame->format = AV_PIX_FMT_YUV420P;
+  frame->width = frame->height = kSide;
+  frame->pts = number;
+  av::check(av_frame_get_buffer(frame.get(), 0), "draw");
+  for (std::ptrdiff_t y = 0; y < kSide; ++y) {
+    for (int x = 0; x < kSide; ++x) {
+      const bool is_lit = y >= kSide / 2 || (number >> (x * kBits / kSide) & 1) != 0;
+      frame->data[0][y * frame->linesize[0] + x] = is_lit ? 220 : 30;
+      for (const int plane : {1, 2}) {
+        frame->data[plane][y / 2 * frame->linesize[plane] + x / 2] = 128;
+      }
+    }
+  }
+  return frame;
+}
+
+int number_on(const AVFrame& frame) {
+  const auto is_lit = [&](int x, std::ptrdiff_t y) {
+    return frame.data[0][y * frame.linesize[0] + x] > 128;
+  };
+  int number = 0;
+  for (int bit = 0; bit < kBits; ++bit) {
+    number |= int{is_lit((2 * bit + 1) * kSide / kBits / 2, 8)} << bit;
+  }
+  return is_lit(1, kSide - 2) ? number : kSlate;
+}
+
+// What is sent in one picture's time.
+struct Burst {
+  Seconds at = 0;
+  Bytes bytes;
+};
+using Feed = std::vector<Burst>;
+
+// `clock_of` gives what the feed's clock reads at a picture.
+Feed make_feed(int group, const std::function<Ticks(int)>& clock_of) {
+  const ingest::Recipe recipe{
+      .timeline = {{.frames_per_block = group}},
+      .format = {.width = kSide, .height = kSide, .matrix = AVCOL_SPC_SMPTE170M},
+      .encoding = {{300, 100}}};
+  const av::Owned<AVCodecContext> encoder = ingest::open_encoder(recipe, "veryfast", "threads=1:");
+  std::int64_t samples = 0;
+  const auto sounds = ingest::encode_sounds({.channels = 1, .kbps = 96}, [&] {
+    av::Owned<AVFrame> frame(av_frame_alloc());
+    frame->format = AV_SAMPLE_FMT_FLTP;
+    frame->nb_samples = ts::SoundFormat::kAacSamples;
+    av_channel_layout_default(&frame->ch_layout, 1);
+    av::check(av_frame_get_buffer(frame.get(), 0), "hum");
+    for (float& sample : std::span(reinterpret_cast<float*>(frame->data[0]), frame->nb_samples)) {
+      sample = static_cast<float>(tone_at(samples++));
+    }
+    return frame;
+  });
+  int drawn = 0;
+  av::Owned<AVFrame> picture;
+  const auto next_picture = [&] {
+    return (picture = drawn < kPictures ? draw(drawn++) : nullptr).get();
+  };
+  const std::array streams{ts::AudioStream{"eng", {}}};
+  std::optional<ts::Muxer> muxer;
+  ingest::Sounds::Timed sound = sounds->next().value();
+  Feed feed;
+  for (int number = 0; const auto coded = ingest::next_packet(*encoder, next_picture); ++number) {
+    if (number == 0 || clock_of(number) < clock_of(number - 1)) muxer.emplace(streams);
+    muxer->write_picture(clock_of(number), av::to_bytes(*coded));
+    for (; sound.time < kCadence.time_of(number + 1); sound = sounds->next().value()) {
+      const Ticks into = to_ticks(sound.time - kCadence.time_of(number));
+      if (into >= 0) muxer->write_sound(0, clock_of(number) + into, sound.bytes);
+    }
+    feed.push_back({kCadence.time_of(number), muxer->take()});
+  }
+  return feed;
+}
+
+// From a clock that is between two samples, all the sound would be a sample early or late.
+Feed steady_feed(int group, Ticks first = to_ticks(10)) {
+  return make_feed(group,
+                   [first](int number) { return first + to_ticks(kCadence.time_of(number)); });
+}
+
+// One recorder's view of a feed.
+class Ear {
+ public:
+  explicit Ear(const Feed& feed) {
+    constexpr Seconds kSilence = 0.5;
+    Seconds now = 0;
+    std::size_t next = 0;
+    ByteView unread;
+    FeedReader reader(
+        [&](std::span<std::uint8_t> out) -> std::size_t {
+          while (unread.empty()) {
+            if (next == feed.size() || feed[next].at > now + kSilence) return now += kSilence, 0;
+            now = std::max(now, feed[next].at);
+            unread = feed[next++].bytes;
+          }
+          const std::size_t count = std::min(out.size(), unread.size());
+          std::ranges::copy(unread.first(count), out.begin());
+          unread = unread.subspan(count);
+          return count;
+        },
+        [&] { return to_date(kBegins + now); });
+    do {
+      packets_.push_back(reader.next());
+    } while (packets_.back().coded || next < feed.size());
+  }
+
+  void hear_until(Date date) {
+    Backlog heard;
+    for (; !packets_.empty() && packets_.front().arrival <= date; packets_.pop_front()) {
+      heard.push(packets_.front());
+    }
+    cutter.add(std::move(heard));
+  }
+
+  Cutter cutter;
+
+ private:
+  std::deque<FeedPacket> packets_;
+};
+
+struct Recording {
+  std::vector<int> pictures;
+  std::vector<float> sound;
+  int kept = 0;
+};
+
+// The recorders take turns at the blocks, but for one that lacks some of the feed.
+Recording record(const std::vector<Feed>& feeds, Seconds length) {
+  std::deque<Ear> ears(feeds.begin(), feeds.end());
+  Order order;
+  order.set_stream_kbps(kStreamKbps);
+  order.set_until_ms(ms_of(to_date(kBegins + length)));
+  order.add_feeds();
+  ears[0].hear_until(to_date(kBegins + 3));
+  const std::optional<Format> format = ears[0].cutter.survey(to_date(kBegins), kStreamKbps);
+  if (!format) return {};
+  *order.mutable_format() = *format;
+  const Timeline timeline = timeline_of(order);
+
+  Recording recording;
+  ingest::Decoder pictures(AV_CODEC_ID_H264);
+  ingest::Decoder sounds(AV_CODEC_ID_AAC);
+  const auto decode = [&](const AVPacket* picture) {
+    pictures.send(picture);
+    while (const auto frame = pictures.receive()) recording.pictures.push_back(number_on(*frame));
+  };
+  Cursor cursor = first_cursor(order);
+  for (BlockIndex block = 0; block < timeline.blocks(); ++block) {
+    std::vector<Layout> layouts;
+    for (Ear& ear : ears) {
+      ear.hear_until(after(air_date(timeline, timeline.first_frame(block + 1)), 1));
+      layouts.push_back(ear.cutter.plan(order, block, cursor));
+    }
+    std::size_t writer = block % ears.size();
+    if (layouts[writer].cursor.flawed()) writer = (writer + 1) % ears.size();
+    const Cutter::Block made = ears[writer].cutter.cut(order, block, layouts[writer]);
+    cursor = made.cursor;
+    recording.kept += made.kept ? 1 : 0;
+    for (const ts::Frame& frame : ts::unwrap_block(made.play)) {
+      decode(av::to_packet(frame.picture).get());
+      for (const ts::Sound& sound : frame.sounds) {
+        sounds.send(av::to_packet(sound.bytes).get());
+        const av::Owned<AVFrame> samples = sounds.receive();
+        const auto* first = reinterpret_cast<const float*>(samples->data[0]);
+        recording.sound.insert(recording.sound.end(), first, first + samples->nb_samples);
+      }
+    }
+  }
+  decode(nullptr);
+  EXPECT_EQ(std::ssize(recording.pictures), timeline.extent.end);
+  return recording;
+}
+
+std::vector<int> numbers(int from, int until) {
+  std::vector<int> all(until - from);
+  std::iota(all.begin(), all.end(), from);
+  return all;
+}
+
+// In the order in which they first show.
+std::vector<int> distinct(std::vector<int> pictures) {
+  std::erase(pictures, kSlate);
+  pictures.erase(std::ranges::unique(pictures).begin(), pictures.end());
+  return pictures;
+}
+
+std::ptrdiff_t frame_of(const Recording& recording, int picture) {
+  return std::ranges::find(recording.pictures, picture) - recording.pictures.begin();
+}
+
+// The greatest difference from the sound that was sent with these pictures. A slip of one sample
+// would make it 0.02. Mono is 3 dB lower in each of two channels.
+double worst_of_sound(const Recording& recording, int from, int until) {
+  constexpr std::int64_t kEach = SoundReel::kRate / 25;
+  const std::int64_t shift = (frame_of(recording, from) - from) * kEach;
+  double worst = 0;
+  for (std::int64_t sample = from * kEach; sample < until * kEach; ++sample) {
+    worst = std::max(worst, std::abs(recording.sound.at(sample + shift) -
+                                     tone_at(sample) / std::numbers::sqrt2));
+  }
+  return worst;
+}
+constexpr double kInaudible = 0.02;
+
+// The parameter is the feed's group of pictures: one that can be kept, and one that is too long.
+class AFeed : public testing::TestWithParam<int> {
+ protected:
+  static constexpr Seconds kLength = 7.6;
+};
+
+TEST_P(AFeed, IsRecordedWholeByTwoRecordersInTurnAcrossAWrapOfItsClock) {
+  const Feed feed = steady_feed(GetParam(), kLap - to_ticks(4));
+  const Recording recording = record({feed, feed}, kLength);
+  EXPECT_EQ(recording.pictures, numbers(0, kPictures));
+  EXPECT_EQ(recording.kept, GetParam() == 12 ? 16 : 0);
+  EXPECT_LT(worst_of_sound(recording, 5, kPictures - 5), kInaudible);
+}
+
+TEST_P(AFeed, LosesNothingThatEitherRecorderHeard) {
+  Feed first = steady_feed(GetParam());
+  Feed second = first;
+  first.erase(first.begin() + 90, first.begin() + 110);
+  second.erase(second.begin() + 20, second.begin() + 25);
+  const Recording recording = record({first, second}, kLength);
+  EXPECT_EQ(recording.pictures, numbers(0, kPictures));
+  EXPECT_LT(worst_of_sound(recording, 5, kPictures - 5), kInaudible);
+}
+
+TEST_P(AFeed, ThatDropsOutLeavesAGapOfTheTrueLength) {
+  Feed feed = steady_feed(GetParam());
+  feed.erase(feed.begin() + 80, feed.begin() + 120);
+  const Recording recording = record({feed}, kLength);
+  EXPECT_EQ(frame_of(recording, 79), 79);
+  EXPECT_EQ(recording.pictures.at(100), kSlate);
+  EXPECT_EQ(frame_of(recording, 120), 120);
+  EXPECT_LT(worst_of_sound(recording, 125, kPictures - 5), kInaudible);
+}
+
+TEST_P(AFeed, WhoseClockJumpsGoesOnInStep) {
+  for (const Seconds jump : {3600.0, 5.0, -2.0, -3600.0}) {
+    SCOPED_TRACE(jump);
+    const Feed feed = make_feed(GetParam(), [jump](int number) {
+      return to_ticks(7200 + kCadence.time_of(number) + (number >= 120 ? jump : 0));
+    });
+    const Recording recording = record({feed, feed}, kLength + 1);
+    EXPECT_EQ(distinct(recording.pictures), numbers(0, kPictures));
+    EXPECT_LE(frame_of(recording, 120), 120 + 12);
+    EXPECT_LT(worst_of_sound(recording, 125, kPictures - 5), kInaudible);
+  }
+}
+
+TEST_P(AFeed, ThatIsHeldUpAndThenComesInABurstLosesNoFrame) {
+  Feed feed = steady_feed(GetParam());
+  for (int number = 90; number < 165; ++number) feed[number].at = feed[165].at;
+  const Recording recording = record({feed}, kLength + 4);
+  EXPECT_EQ(distinct(recording.pictures), numbers(0, kPictures));
+  EXPECT_LT(worst_of_sound(recording, 100, kPictures - 5), kInaudible);
+}
+
+TEST_P(AFeed, WithOneWildTimestampKeepsItsLength) {
+  const Feed feed = make_feed(GetParam(), [](int number) {
+    return to_ticks(10 + kCadence.time_of(number) + (number == 119 ? 20'000 : 0));
+  });
+  const Recording recording = record({feed}, kLength + 1);
+  EXPECT_EQ(distinct(recording.pictures), numbers(0, kPictures));
+  EXPECT_LE(frame_of(recording, kPictures - 1), kPictures + 12);
+}
+
+// `record` checks that every frame of the title is there, and decodes.
+TEST_P(AFeed, OfAnyDamagedBytesStillGivesAWholeTitle) {
+  const Feed sound = steady_feed(GetParam());
+  int recorded = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    Feed feed = sound;
+    for (int damage = 0; damage < 10 << seed % 6; ++damage) {
+      Bytes& bytes = feed[random.below(feed.size())].bytes;
+      // Headers are where the parsers decide most.
+      const std::size_t at =
+          random.below(bytes.size() / 188) * 188 + random.below(seed % 2 == 0 ? 188 : 24);
+      bytes[at] = random.next();
+    }
+    recorded += record({feed}, 5).pictures.empty() ? 0 : 1;
+  }
+  EXPECT_GE(recorded, 9);
+}
+
+INSTANTIATE_TEST_SUITE_P(Groups, AFeed, testing::Values(12, 40));
+
+}  // namespace
+}  // namespace kvod::capture

@@ -1,0 +1,160 @@
+#include "film/capture/desk.h"
+
+#include <openssl/rand.h>
+
+#include "base/core/unicode.h"
+#include "base/os/entropy.h"
+#include "film/capture/cut/format.h"
+#include "film/capture/feed/url.h"
+#include "service/store/catalog/catalog.h"
+#include "service/store/etcd/agreed_clock.h"
+
+namespace kvod::capture {
+namespace {
+
+constexpr std::size_t kRecordersEach = 2;
+constexpr Seconds kUsualLength = 4 * 3600;
+// For recorders, nodes and boxes to hear of another end before the viewers at the edge are there.
+constexpr Seconds kNoticeOfAStop = 2;
+constexpr Seconds kNoticeOfAnExtension = 10;
+
+bool overlap(const Order& one, const Order& other) {
+  return one.from_ms() < other.until_ms() && other.from_ms() < one.until_ms();
+}
+
+// A feed that names a recorder's address is that one's. Otherwise the least busy come first.
+void deal_feeds(const Wish& wish, const Recorders& recorders, std::span<const Order> others,
+                Order& order) {
+  if (recorders.empty()) throw UsageError("the cluster file has no [[recorder]]");
+  std::vector<std::string> urls = wish.urls;
+  const std::size_t wanted = std::min(kRecordersEach, recorders.size());
+  if (urls.size() == 1 && FeedUrl::parse(urls[0]).address.is_multicast()) {
+    urls.resize(wanted, wish.urls[0]);
+  }
+  if (urls.size() != wanted) {
+    throw UsageError(
+        "give one multicast URL, or a URL for each of {} recorders: a unicast feed must be sent to "
+        "each, so that no failure loses it",
+        wanted);
+  }
+  std::map<std::uint32_t, int> busy;
+  for (const Order& other : others) {
+    for (const Order::Feed& feed : other.feeds()) busy[feed.recorder()] += overlap(order, other);
+  }
+  Recorders free = recorders;
+  for (const std::string& url : urls) {
+    const Address address = FeedUrl::parse(url).address;
+    const auto chosen = std::ranges::min_element(free, {}, [&](const auto& recorder) {
+      return std::pair(recorder.second != address.ip, busy[recorder.first]);
+    });
+    Order::Feed& feed = *order.add_feeds();
+    feed.set_recorder(chosen->first);
+    feed.set_url(url);
+    free.erase(chosen);
+  }
+}
+
+// One socket has a unicast port, so a second order would hear nothing.
+void refuse_a_taken_port(const Order& order, std::span<const Order> others) {
+  for (const Order& other : others) {
+    for (const Order::Feed& feed : order.feeds()) {
+      const Address address = FeedUrl::parse(feed.url()).address;
+      const auto is_the_same = [&](const Order::Feed& theirs) {
+        return theirs.recorder() == feed.recorder() &&
+               FeedUrl::parse(theirs.url()).address == address;
+      };
+      if (other.id() != order.id() && !address.is_multicast() && overlap(order, other) &&
+          std::ranges::any_of(other.feeds(), is_the_same)) {
+        throw Error("\"{}\" is recorded from {} at that time", other.name(), feed.url());
+      }
+    }
+  }
+}
+
+}  // namespace
+
+Order draft_order(const Wish& wish, const Recorders& recorders, std::span<const Order> others,
+                  Date now) {
+  store::Catalog::check_name(canonical(wish.name));
+  const Date from = wish.from.value_or(now);
+  const Date until = wish.until.value_or(after(from, wish.length.value_or(kUsualLength)));
+  if (until <= now) throw UsageError("the recording would have ended already");
+  Order order;
+  order.set_name(canonical(wish.name));
+  order.set_from_ms(ms_of(std::max(from, now)));
+  order.set_until_ms(ms_of(until));
+  order.set_stream_kbps(wish.stream_kbps);
+  if (wish.keep_days) order.set_keep_days(*wish.keep_days);
+  for (const Order& other : others) {
+    if (other.name() != order.name() || other.has_finished_ms()) continue;
+    throw Error("there is an order for \"{}\" already: see `kvod capture list`", order.name());
+  }
+  deal_feeds(wish, recorders, others, order);
+  refuse_a_taken_port(order, others);
+  return order;
+}
+
+Desk::Desk(const store::StoreConfig& store)
+    : store_(store),
+      orders_(store),
+      now_(store::ask_date(store, std::chrono::seconds(3)).value_or(store::date_now())) {}
+
+std::vector<Order> Desk::list() {
+  return orders_.read([](const std::string& why) { throw Error("{}", why); });
+}
+
+Order Desk::order(const Wish& wish, const Recorders& recorders) {
+  Order order = draft_order(wish, recorders, list(), now_);
+  order.set_id(os::fresh_seed() | 1);
+  Key key;
+  ensure(RAND_bytes(key.data(), key.size()) == 1, "the system has randomness");
+  order.set_key(key.data(), key.size());
+  order.set_film_id(order.name());
+  store::Catalog catalog(store_);
+  catalog.prepare_to_change();
+  if (catalog.find(order.name())) {
+    throw Error("the catalog already has a title named '{}'", order.name());
+  }
+  for (const store::Film& film : catalog.find_films({order.name()})) {
+    if (film.has_id(order.name())) {
+      order.set_film_id(store::distinct_id(order.name(), FilmKey{order.id()}));
+    }
+  }
+  orders_.add(order);
+  return order;
+}
+
+Order Desk::extend(const std::string& name, Seconds by) {
+  Order order = find(name);
+  const Date until = date_of_ms(order.until_ms());
+  if (until < after(now_, kNoticeOfAnExtension)) {
+    throw Error("\"{}\" has ended, or ends within {} s, so it is too late to extend it", name,
+                kNoticeOfAnExtension);
+  }
+  order.set_until_ms(ms_of(after(until, by)));
+  refuse_a_taken_port(order, list());
+  const auto extend = [&](Order& stored) { stored.set_until_ms(order.until_ms()); };
+  const std::optional<Order> extended = orders_.amend(order.id(), extend);
+  if (!extended) throw Error("the order for \"{}\" was stopped meanwhile", name);
+  return *extended;
+}
+
+std::optional<Order> Desk::stop(const std::string& name) {
+  const Order order = find(name);
+  if (!order.has_format()) {
+    orders_.erase(order.id());
+    return std::nullopt;
+  }
+  return orders_.amend(order.id(), [&](Order& stored) {
+    stored.set_until_ms(std::min(stored.until_ms(), ms_of(after(now_, kNoticeOfAStop))));
+  });
+}
+
+Order Desk::find(const std::string& name) {
+  for (const Order& order : list()) {
+    if (order.name() == canonical(name) && !order.has_finished_ms()) return order;
+  }
+  throw Error("nothing called \"{}\" is being recorded, or waits to be", name);
+}
+
+}  // namespace kvod::capture

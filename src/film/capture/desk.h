@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "film/capture/orders.h"
+#include "film/ingest/ingest.h"
+
+// What an operator does with orders. Each call blocks, and throws Error or UsageError.
+namespace kvod::capture {
+
+struct Wish {
+  std::vector<std::string> urls;
+  std::string name;
+  std::optional<Date> from;
+  std::optional<Date> until;
+  std::optional<Seconds> length;
+  std::optional<double> keep_days;
+  double stream_kbps = 0;
+};
+
+using Recorders = std::map<std::uint32_t, std::uint32_t>;  // each one's IP address, by its id
+
+// With no I/O: the order, but for its id, its key and its film's id. `others` are those in the
+// store.
+Order draft_order(const Wish& wish, const Recorders& recorders, std::span<const Order> others,
+                  Date now);
+
+class Desk {
+ public:
+  explicit Desk(const store::StoreConfig& store);
+
+  Date now() const { return now_; }
+  std::vector<Order> list();
+  Order order(const Wish& wish, const Recorders& recorders);
+  Order extend(const std::string& name, Seconds by);
+  // Ends a recording, and keeps what it has. An order that has nothing is erased, and then the
+  // result is empty.
+  std::optional<Order> stop(const std::string& name);
+
+ private:
+  Order find(const std::string& name);
+
+  store::StoreConfig store_;
+  Orders orders_;
+  Date now_;
+};
+
+}  // namespace kvod::capture

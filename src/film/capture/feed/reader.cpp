@@ -1,0 +1,74 @@
+#include "film/capture/feed/reader.h"
+
+#include "protocol/wire/packet.h"
+
+namespace kvod::capture {
+
+// FFmpeg asks again for each packet that it gives up at the end, and must not wait each time.
+FeedReader::FeedReader(av::Source source, std::function<Date()> date)
+    : source_(
+          [this, source = std::move(source), date = std::move(date)](std::span<std::uint8_t> out) {
+            const std::size_t got = is_silent_ ? 0 : source(out);
+            is_silent_ = got == 0;
+            if (!is_silent_) heard_at_ = date();
+            return got;
+          }) {}
+
+bool FeedReader::open() {
+  io_ = av::read_from(source_);
+  AVFormatContext* format = avformat_alloc_context();
+  format->pb = io_.get();
+  // Past max_packet_size, a picture would come in pieces.
+  av::Options options{{"correct_ts_overflow", "0"},
+                      {"max_probe_packets", "4"},
+                      {"max_packet_size", std::to_string(wire::kMaxBlockBytes)}};
+  if (avformat_open_input(&format, nullptr, av_find_input_format("mpegts"), options.get()) < 0) {
+    return false;
+  }
+  format_.reset(format);
+  return true;
+}
+
+FeedPacket FeedReader::next() {
+  while (format_ || open()) {
+    av::Owned<AVPacket> coded(av_packet_alloc());
+    if (av_read_frame(format_.get(), coded.get()) < 0) {
+      io_->eof_reached = 0;
+      break;
+    }
+    FeedPacket packet{.arrival = heard_at_};
+    if (!label(*format_->streams[coded->stream_index], packet)) continue;
+    if (coded->pts != AV_NOPTS_VALUE) coded->pts = wrap(coded->pts);
+    coded->dts = AV_NOPTS_VALUE;
+    packet.coded = std::move(coded);
+    return packet;
+  }
+  is_silent_ = false;
+  return {.arrival = heard_at_};
+}
+
+// By its place in the programme's latest table, since an encoder that restarts may use other PIDs.
+bool FeedReader::label(const AVStream& stream, FeedPacket& packet) const {
+  for (const AVProgram* programme : std::span(format_->programs, format_->nb_programs)) {
+    std::size_t pictures = 0;
+    std::size_t sounds = 0;
+    std::optional<std::size_t> place;
+    for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
+      const AVMediaType type = format_->streams[index]->codecpar->codec_type;
+      if (type != AVMEDIA_TYPE_VIDEO && type != AVMEDIA_TYPE_AUDIO) continue;
+      std::size_t& count = type == AVMEDIA_TYPE_VIDEO ? pictures : sounds;
+      if (format_->streams[index] == &stream) place = count;
+      ++count;
+    }
+    if (pictures == 0) continue;
+    packet.codec = stream.codecpar->codec_id;
+    if (stream.codecpar->codec_type != AVMEDIA_TYPE_AUDIO) return place == 0;
+    const AVDictionaryEntry* language = av_dict_get(stream.metadata, "language", nullptr, 0);
+    if (language != nullptr) packet.language = language->value;
+    packet.sound_track = place;
+    return place.has_value();
+  }
+  return false;
+}
+
+}  // namespace kvod::capture

@@ -1,0 +1,201 @@
+#include "film/capture/finish.h"
+
+#include <openssl/rand.h>
+
+#include "base/os/entropy.h"
+#include "base/os/write_error.h"
+#include "film/capture/cut/format.h"
+#include "film/ingest/publish.h"
+#include "film/ingest/scratch_file.h"
+#include "film/ingest/write/wrapper.h"
+#include "film/media/asset.h"
+#include "film/media/frames.h"
+#include "film/media/seal.h"
+#include "film/recording/chunk.h"
+#include "film/recording/remote_log.h"
+#include "film/replication/throttle.h"
+#include "protocol/auth/grant.h"
+#include "service/store/catalog/claim.h"
+#include "service/store/session_report.h"
+
+namespace kvod::capture {
+namespace {
+
+// A live edition's blocks in order, from whichever server has each. Each block was wrapped in
+// MPEG-TS by itself, so they are wrapped anew as one stream.
+class Replay {
+ public:
+  struct Block {
+    std::vector<Bytes> frames;
+    Bytes scan;
+  };
+
+  Replay(const Title& title, const Directory& directory, const auth::Keys& keys)
+      : title_(title), wrapper_(title.timeline, media::ts::audio_streams_of(title)) {
+    constexpr Duration kPatience = std::chrono::seconds(5);
+    for (const ServerId server : directory.rank_servers(title.id)) {
+      sources_.push_back(std::make_unique<recording::RemoteLog>(
+          server, directory.servers.at(server), keys, kPatience));
+    }
+  }
+
+  // Empty if no server that answers has it.
+  std::optional<Block> next() {
+    recording::Request request;
+    request.set_kind(recording::Request::FETCH);
+    request.set_block(block_);
+    for (std::size_t tries = 0; tries < sources_.size(); ++tries) {
+      const std::optional<recording::Reply> reply = sources_.front()->ask(title_.id, request);
+      Bytes play;
+      Block block;
+      if (reply && open(reply->chunk(), Track::kPlay, play) &&
+          open(reply->chunk(), Track::kScan, block.scan)) {
+        for (const media::ts::Frame& frame : media::ts::unwrap_block(play)) {
+          block.frames.push_back(wrapper_.wrap(frame).bytes);
+        }
+        ++block_;
+        return block;
+      }
+      std::ranges::rotate(sources_, sources_.begin() + 1);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  bool open(const recording::Chunk& chunk, Track track, Bytes& plaintext) const {
+    const wire::BlockRef block = recording::block_in(chunk, {title_.id, track, block_});
+    return block && media::unseal(title_, *block, plaintext);
+  }
+
+  const Title& title_;
+  ingest::Wrapper wrapper_;
+  std::vector<std::unique_ptr<recording::RemoteLog>> sources_;
+  BlockIndex block_ = 0;
+};
+
+Error lacks_block(const Title& title, BlockIndex block) {
+  return Error("no server that answers has block {} of \"{}\"", block, title.name);
+}
+
+// Each try has an id and a key of its own, so that no nonce is ever used twice.
+Title make_asset(const Title& live, const Directory& directory, const auth::Keys& keys,
+                 const std::filesystem::path& asset, const std::stop_token& stop) {
+  Title whole = live;
+  whole.id = TitleId{os::fresh_seed() | 1};
+  whole.timeline.extent.live_since.reset();
+  ensure(RAND_bytes(whole.key.data(), whole.key.size()) == 1, "the system has randomness");
+  Replay replay(live, directory, keys);
+  media::AssetWriter writer(asset, whole.id, whole.key);
+  for (BlockIndex number = 0; number < whole.timeline.blocks(); ++number) {
+    if (stop.stop_requested()) throw replication::Stopped();
+    const std::optional<Replay::Block> block = replay.next();
+    if (!block) throw lacks_block(live, number);
+    writer.add(media::Frames::pack(block->frames), block->scan);
+  }
+  writer.finish(whole.timeline);
+  return whole;
+}
+
+// Whether the film's current edition is this one, on view or not.
+bool is_current(store::Catalog& catalog, const Order& order, std::uint64_t edition) {
+  return catalog.find(TitleId{edition}) &&
+         catalog.amend(FilmKey{order.id()}, [](store::Film&) {}).current.value == TitleId{edition};
+}
+
+}  // namespace
+
+bool list_live_edition(const Order& order, const Site& site) {
+  store::Catalog catalog(site.cluster.store);
+  const Title title = title_of(order);
+  const std::optional<Title> listed = catalog.find(title.id);
+  if (listed && listed->timeline == title.timeline) return true;
+  if (listed) {
+    catalog.amend(title.film_key(), [&](store::Film& film) {
+      if (film.editions.contains(title.id)) film.editions.at(title.id).timeline = title.timeline;
+    });
+    return true;
+  }
+  if (catalog.read().purged.contains(title.id)) return false;
+  catalog.prepare_to_change();
+  catalog.publish(title);
+  return true;
+}
+
+void finish(const Order& order, const Site& site, const std::stop_token& stop) {
+  const store::Claim claim(site.cluster.store, order.film_id());
+  if (!claim.is_ours()) return;
+  store::Catalog catalog(site.cluster.store);
+  Orders orders(site.cluster.store, stop);
+  if (!list_live_edition(order, site)) return orders.erase(order.id());
+  // Otherwise it has been done already, or the operator has ingested a master over it.
+  if (is_current(catalog, order, order.id())) {
+    const Title live = title_of(order);
+    const Directory directory = catalog.read_servers();
+    if (directory.servers.size() < std::min(site.cluster.servers, Title::kUsualCopies)) {
+      throw Error("only {} servers are running", directory.servers.size());
+    }
+    const ingest::ScratchFile asset;
+    const Title whole = make_asset(live, directory, site.cluster.keys, asset.path(), stop);
+    const auto replace = [&](store::Film& film) {
+      if (film.current.value != live.id) throw Error("the title was replaced meanwhile");
+      film.publish(store::Edition::of(whole, 0));
+    };
+    const auto list = [&] {
+      orders.amend(order.id(), [&](Order& stored) { stored.add_final_ids(raw(whole.id)); });
+      catalog.introduce(whole.id, live.film_key(), replace);
+    };
+    ingest::publish(whole.id, order.film_id(), asset.path(), {}, list, catalog, site.cluster);
+  }
+  orders.amend(order.id(), [now = ms_of(site.date())](Order& stored) {
+    if (!stored.has_finished_ms()) stored.set_finished_ms(now);
+  });
+}
+
+void expire(const Order& order, const Site& site) {
+  constexpr Seconds kDay = 86'400;
+  const Date now = site.date();
+  const Date until = date_of_ms(order.until_ms());
+  if (!order.has_finished_ms()) {
+    // A missed recording stays for a day, for the operator to see.
+    if (!order.has_format() && now > after(until, kDay)) {
+      Orders(site.cluster.store).erase(order.id());
+    }
+    return;
+  }
+  const bool is_due = order.has_keep_days() && now >= after(until, order.keep_days() * kDay);
+  // No grant is given or renewed for a retired edition.
+  const bool viewers_have_gone = now >= date_of_ms(order.finished_ms()) + auth::Grant::kLasts;
+  if (!is_due && !viewers_have_gone) return;
+
+  store::Catalog catalog(site.cluster.store);
+  std::vector<std::uint64_t> editions{order.id()};
+  if (is_due) editions.insert(editions.end(), order.final_ids().begin(), order.final_ids().end());
+  for (const std::uint64_t id : editions) {
+    if (is_current(catalog, order, id)) {
+      if (!is_due) continue;  // the operator has put the live edition back on view
+      catalog.amend(FilmKey{order.id()}, [](store::Film& film) { film.retired.set(true); });
+    }
+    if (const std::optional<Title> edition = catalog.find(TitleId{id})) catalog.purge(*edition);
+  }
+  if (is_due || !order.has_keep_days()) Orders(site.cluster.store).erase(order.id());
+}
+
+void export_recording(const Title& title, const ingest::Destination& cluster,
+                      const std::function<std::ostream&()>& open) {
+  const BlockIndex promised =
+      title.timeline.blocks_stored(store::date_now() - std::chrono::seconds(2));
+  Replay replay(title, store::Catalog(cluster.store).read_servers(), cluster.keys);
+  std::ostream* out = nullptr;
+  for (BlockIndex number = 0; number < title.timeline.blocks(); ++number) {
+    const std::optional<Replay::Block> block = replay.next();
+    if (!block && number < std::max(promised, 1)) throw lacks_block(title, number);
+    if (!block) break;
+    if (out == nullptr) out = &open();
+    for (const Bytes& frame : block->frames) {
+      out->write(reinterpret_cast<const char*>(frame.data()), std::ssize(frame));
+    }
+  }
+  if (out == nullptr || !out->flush()) os::cannot_write("the film");
+}
+
+}  // namespace kvod::capture

@@ -1,0 +1,103 @@
+#include "film/capture/orders.h"
+
+#include "film/capture/cut/format.h"
+#include "service/store/etcd/client.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+
+namespace kvod::capture {
+namespace {
+
+constexpr Duration kPatience = std::chrono::seconds(10);
+
+std::string key_of(std::uint64_t id) { return fmt::format("{}{:x}", store::keys::kCaptures, id); }
+
+Order decode(std::string_view value) {
+  Order order;
+  store::parse_into(order, value);
+  check(order);
+  return order;
+}
+
+bool is_sound(const Format& format, const Order& order) {
+  constexpr int kLongestSide = 8192;
+  const auto is_a_side = [](int side) { return side > 0 && side <= kLongestSide && side % 2 == 0; };
+  const Timeline cadence{{format.frames_per_block(), format.rate_num(), format.rate_den()},
+                         {.end = 1}};
+  return cadence.is_sound() && is_a_side(format.width()) && is_a_side(format.height()) &&
+         format.pixel_aspect() > 0 && !order.voters().empty() && format.live_since_ms() > 0 &&
+         std::abs(format.live_since_ms() - order.from_ms()) <= 2000 * ingest::kLongestFilm;
+}
+
+}  // namespace
+
+Stage stage_of(const Order& order, Date now) {
+  const bool is_over = now >= date_of_ms(order.until_ms());
+  if (order.has_finished_ms()) return Stage::kRecorded;
+  if (order.has_format()) return is_over ? Stage::kFinishing : Stage::kRecording;
+  if (is_over) return Stage::kMissed;
+  return now < date_of_ms(order.from_ms()) ? Stage::kWaiting : Stage::kNoFeed;
+}
+
+std::string_view name_of(Stage stage) {
+  constexpr std::array kNames{"waiting", "no feed", "missed", "recording", "finishing", "recorded"};
+  return kNames.at(raw(stage));
+}
+
+void check(const Order& order) {
+  constexpr std::int64_t kYear2100 = 4'102'444'800'000;
+  if (order.from_ms() <= 0 || order.until_ms() > kYear2100 || order.until_ms() <= order.from_ms()) {
+    throw Error("a recording must end after it begins, and before the year 2100");
+  }
+  if (order.until_ms() - order.from_ms() > 1000 * ingest::kLongestFilm) {
+    throw Error("a recording may last {:.0f} hours at most", ingest::kLongestFilm / 3600);
+  }
+  if (order.id() == 0 || order.key().size() != sizeof(Key) || order.feeds().empty() ||
+      (order.has_format() && !is_sound(order.format(), order))) {
+    throw Error("an order lacks an id, a key, a feed or a sound format");
+  }
+}
+
+Orders::Orders(const store::StoreConfig& config, std::stop_token stop)
+    : client_(std::make_unique<store::Client>(config, kPatience, std::move(stop))) {}
+
+Orders::~Orders() = default;
+
+std::vector<Order> Orders::read(const std::function<void(const std::string&)>& unreadable) {
+  std::vector<Order> orders;
+  for (const store::Entry& entry : client_->read_all(store::keys_under(store::keys::kCaptures))) {
+    try {
+      orders.push_back(store::decode_at(entry.key, entry.value, decode));
+    } catch (const Error& error) {
+      unreadable(error.what());
+    }
+  }
+  std::ranges::sort(orders, {}, [](const Order& order) { return order.from_ms(); });
+  return orders;
+}
+
+void Orders::add(const Order& order) {
+  check(order);
+  const std::string key = key_of(order.id());
+  client_->commit(
+      {store::when({store::has_value(key, "")}, {store::put(key, store::versioned(order))})});
+}
+
+std::optional<Order> Orders::amend(std::uint64_t id, const std::function<void(Order&)>& change) {
+  const std::string key = key_of(id);
+  while (const std::optional<store::Entry> stored = client_->read(key)) {
+    Order order = decode(stored->value);
+    change(order);
+    check(order);
+    const store::Json write = store::when({store::has_value(key, stored->value)},
+                                          {store::put(key, store::versioned(order))});
+    if (store::held(client_->commit({write}).results.at(0))) return order;
+  }
+  return std::nullopt;
+}
+
+void Orders::erase(std::uint64_t id) {
+  client_->commit({store::erase(store::one_key(key_of(id)))});
+}
+
+}  // namespace kvod::capture

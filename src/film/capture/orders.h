@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stop_token>
+
+#include "base/core/timeline.h"
+#include "film/capture/order.pb.h"
+#include "service/store/store_config.h"
+
+namespace kvod::store {
+class Client;
+}
+
+namespace kvod::capture {
+
+enum class Stage : std::uint8_t {
+  kWaiting,
+  kNoFeed,  // it should have begun, and no recorder has heard a picture
+  kMissed,
+  kRecording,
+  kFinishing,  // it is over, and is being made an ordinary title
+  kRecorded,
+};
+Stage stage_of(const Order& order, Date now);
+std::string_view name_of(Stage stage);
+
+// Throws Error unless a recorder could follow it.
+void check(const Order& order);
+
+// The orders in the store. Every call blocks, and throws Error if the store gives no answer.
+class Orders {
+ public:
+  explicit Orders(const store::StoreConfig& config, std::stop_token stop = {});
+  ~Orders();
+
+  // One that cannot be read is left out, and `unreadable` is told why.
+  std::vector<Order> read(const std::function<void(const std::string&)>& unreadable);
+  void add(const Order& order);
+  // The result, or nothing if the order has been erased. `change` must be harmless twice.
+  std::optional<Order> amend(std::uint64_t id, const std::function<void(Order&)>& change);
+  void erase(std::uint64_t id);
+
+ private:
+  std::unique_ptr<store::Client> client_;
+};
+
+}  // namespace kvod::capture

@@ -1,0 +1,170 @@
+#include "film/capture/recorder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "film/capture/cut/format.h"
+#include "film/capture/finish.h"
+#include "film/replication/throttle.h"
+
+namespace kvod::capture {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBetweenRounds = 500ms;
+constexpr Duration kBetweenTries = 5s;
+constexpr Seconds kListenEarly = 10;  // so that the decoder has had a key frame
+// A feed that was heard while the store was down can still be given its format.
+constexpr Seconds kLateFormat = 600;
+
+Time steady_now() { return std::chrono::steady_clock::now(); }
+
+std::jthread repeat(std::function<void(const std::stop_token&)> work) {
+  return std::jthread([work = std::move(work)](const std::stop_token& stop) {
+    try {
+      for (;; replication::rest_until(steady_now() + kBetweenRounds, stop)) work(stop);
+    } catch (const replication::Stopped&) {
+      return;
+    }
+  });
+}
+
+std::string failure_of(const std::function<void()>& work) {
+  try {
+    work();
+    return "";
+  } catch (const std::runtime_error& error) {
+    return error.what();
+  }
+}
+
+}  // namespace
+
+Recorder::Recorder(Site site)
+    : site_(std::move(site)),
+      following_(
+          repeat([this, stored = std::shared_ptr<Orders>()](const std::stop_token& stop) mutable {
+            if (!stored) stored = std::make_shared<Orders>(site_.cluster.store, stop);
+            follow(*stored);
+          })),
+      tending_(repeat([this](const std::stop_token& stop) {
+        for_each_job([&](std::uint64_t id) { tend(id, stop); });
+      })) {}
+
+// While the store is away the takes go on, by the orders as they were.
+void Recorder::follow(Orders& stored) {
+  const std::string failure = failure_of([&] {
+    std::string unreadable;
+    take_up(stored.read([&](const std::string& why) { unreadable = why; }));
+    const std::scoped_lock lock(mutex_);
+    has_read_orders_ = true;
+    unreadable_ = unreadable;
+  });
+  if (failure.empty()) for_each_job(std::bind_front(&Recorder::list, this));
+}
+
+void Recorder::take_up(const std::vector<Order>& orders) {
+  const Date now = site_.date();
+  std::map<std::uint64_t, Job> former;  // outlives the lock, since a take is slow to end
+  const std::scoped_lock lock(mutex_);
+  former.swap(jobs_);
+  for (const Order& order : orders) {
+    if (std::ranges::count(order.feeds(), site_.recorder, &Order::Feed::recorder) == 0) continue;
+    Job& job = jobs_[order.id()] = former[order.id()];
+    job.order = order;
+    const Stage stage = stage_of(order, now);
+    const bool is_over = stage == Stage::kRecorded ||
+                         (stage == Stage::kMissed &&
+                          (!job.take || now > after(date_of_ms(order.until_ms()), kLateFormat)));
+    if (is_over || now < after(date_of_ms(order.from_ms()), -kListenEarly)) {
+      job.take.reset();
+    } else if (job.take) {
+      job.take->amend(order);
+    } else {
+      spdlog::info("takes up the order for \"{}\"", order.name());
+      job.take = std::make_shared<Take>(site_, order);
+    }
+  }
+  // A store that was made anew has lost the order, but the feed cannot be had again.
+  for (auto& [id, job] : former) {
+    if (job.take && stage_of(job.order, now) == Stage::kRecording) jobs_.try_emplace(id, job);
+  }
+}
+
+void Recorder::list(std::uint64_t id) {
+  const std::optional<Job> job = find(id);
+  if (!job || !job->take || job->take->figures().blocks == 0 || !job->order.has_format() ||
+      job->listed_until_ms == job->order.until_ms()) {
+    return;
+  }
+  const std::string failure = failure_of([&] { list_live_edition(job->order, site_); });
+  change(id, [&](Job& own) {
+    own.why_unlisted = failure;
+    if (failure.empty()) own.listed_until_ms = job->order.until_ms();
+  });
+}
+
+void Recorder::tend(std::uint64_t id, const std::stop_token& stop) {
+  const std::optional<Job> job = find(id);
+  if (!job || steady_now() < job->tend_at) return;
+  const Stage stage = stage_of(job->order, site_.date());
+  const bool is_whole = stage == Stage::kFinishing && job->take && job->take->figures().is_whole;
+  if (!is_whole && stage != Stage::kRecorded && stage != Stage::kMissed) return;
+  const std::string failure =
+      failure_of([&] { is_whole ? finish(job->order, site_, stop) : expire(job->order, site_); });
+  change(id, [&](Job& own) {
+    own.why_unfinished = failure;
+    own.tend_at = steady_now() + kBetweenTries;
+  });
+}
+
+void Recorder::for_each_job(const std::function<void(std::uint64_t)>& work) const {
+  std::unique_lock lock(mutex_);
+  std::vector<std::uint64_t> ids;
+  ids.reserve(jobs_.size());
+  for (const auto& [id, job] : jobs_) ids.push_back(id);
+  lock.unlock();
+  std::ranges::for_each(ids, work);
+}
+
+std::optional<Recorder::Job> Recorder::find(std::uint64_t id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = jobs_.find(id);
+  return found == jobs_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Recorder::change(std::uint64_t id, const std::function<void(Job&)>& how) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = jobs_.find(id); found != jobs_.end()) how(found->second);
+}
+
+Recorder::Status Recorder::status() const {
+  const std::scoped_lock lock(mutex_);
+  Status status{.has_read_orders = has_read_orders_};
+  const auto add = [&](const char* kind, std::string sentence) {
+    status.troubles.push_back({kind, std::move(sentence)});
+  };
+  if (!unreadable_.empty()) add("recording_failed", "cannot read an order: " + unreadable_);
+  for (const auto& [id, job] : jobs_) {
+    const std::string& name = job.order.name();
+    if (job.take) {
+      status.takes[name] = job.take->figures();
+      std::ranges::move(job.take->troubles(), std::back_inserter(status.troubles));
+    }
+    if (stage_of(job.order, site_.date()) == Stage::kMissed) {
+      add("feed_missing",
+          fmt::format("the feed of \"{}\" never came; `kvod capture stop` clears this", name));
+    }
+    if (!job.why_unlisted.empty()) {
+      add("recording_unlisted", fmt::format("\"{}\" is being recorded, but cannot be listed: {}",
+                                            name, job.why_unlisted));
+    }
+    if (!job.why_unfinished.empty()) {
+      add("recording_unfinished",
+          fmt::format("cannot finish, or erase, \"{}\" yet: {}", name, job.why_unfinished));
+    }
+  }
+  return status;
+}
+
+}  // namespace kvod::capture

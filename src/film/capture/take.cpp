@@ -1,0 +1,220 @@
+#include "film/capture/take.h"
+
+#include <fmt/format.h>
+
+#include "film/capture/cut/format.h"
+#include "film/capture/orders.h"
+#include "film/capture/turn.h"
+#include "film/recording/chunk.h"
+#include "film/replication/throttle.h"
+#include "service/store/catalog/catalog.h"
+
+namespace kvod::capture {
+namespace {
+
+constexpr Seconds kBetweenGlances = 0.03;  // at the feed
+constexpr Seconds kBetweenLooks = 0.15;    // at the servers
+constexpr Seconds kWorthTelling = 3;
+
+void rest(Seconds time, const std::stop_token& stop) {
+  replication::rest_until(std::chrono::steady_clock::now() + to_duration(time), stop);
+}
+
+// The servers on which the title belongs, and those that run before those that do not.
+std::vector<ServerId> choose_voters(TitleId title, const Site& site) {
+  std::vector<ServerId> voters = store::Catalog(site.cluster.store).read_servers().keepers(title);
+  std::erase_if(voters, [&](ServerId server) { return !site.in_file.servers.contains(server); });
+  for (const ServerId server : site.in_file.rank_servers(title)) {
+    if (std::ranges::count(voters, server) == 0) voters.push_back(server);
+  }
+  voters.resize(std::min(voters.size(), Title::kUsualCopies));
+  return voters;
+}
+
+}  // namespace
+
+Take::Take(const Site& site, Order order)
+    : site_(site),
+      began_(site.date()),
+      order_(std::move(order)),
+      thread_(std::bind_front(&Take::run, this)) {}
+
+// The store's answer may be older than the format that this take has just written.
+void Take::amend(const Order& order) {
+  const std::scoped_lock lock(mutex_);
+  if (order.has_format() || !order_.has_format()) order_ = order;
+}
+
+Order Take::order() const {
+  const std::scoped_lock lock(mutex_);
+  return order_;
+}
+
+Take::Figures Take::figures() const {
+  const std::scoped_lock lock(mutex_);
+  Figures figures = figures_;
+  if (!order_.has_format()) return figures;
+  const Timeline timeline = timeline_of(order_);
+  figures.is_whole = figures.blocks >= timeline.blocks();
+  if (!figures.is_whole) {
+    figures.behind = timeline.on_air(site_.date()) - timeline.start_of(figures.blocks);
+  }
+  return figures;
+}
+
+Troubles Take::troubles() const {
+  const Figures figures = this->figures();
+  const std::scoped_lock lock(mutex_);
+  const Date now = site_.date();
+  const std::string& name = order_.name();
+  Troubles troubles;
+  if (!failure_.empty()) {
+    troubles.push_back(
+        {"recording_failed", fmt::format("cannot record \"{}\": {}", name, failure_)});
+  }
+  const Date heard = std::max({began_, date_of_ms(order_.from_ms()),
+                               listener_ ? listener_->last_picture().value_or(began_) : began_});
+  if (now > after(heard, kWorthTelling) && now < date_of_ms(order_.until_ms())) {
+    troubles.push_back({"feed_missing", fmt::format("it has had no picture of \"{}\" for {:.0f} s",
+                                                    name, to_seconds(now - heard))});
+  }
+  const std::vector<std::string> absent = panel_ ? panel_->absentees() : std::vector<std::string>();
+  if (figures.behind > kWorthTelling && now > after(began_, 3 * kWorthTelling)) {
+    troubles.push_back(
+        {"recording_late",
+         fmt::format("\"{}\" is stored {:.0f} s behind the air, so its viewers stall: {}", name,
+                     figures.behind,
+                     absent.empty() ? "this machine or the servers' disks are too slow"
+                                    : fmt::to_string(fmt::join(absent, "; ")))});
+  }
+  return troubles;
+}
+
+void Take::run(const std::stop_token& stop) {
+  try {
+    for (;; rest(1, stop)) {
+      std::string failure;
+      try {
+        listen();
+        await_format(stop);
+        record(stop);
+      } catch (const Error& error) {
+        failure = error.what();
+      }
+      const std::scoped_lock lock(mutex_);
+      failure_ = failure;
+    }
+  } catch (const replication::Stopped&) {
+    return;
+  }
+}
+
+void Take::listen() {
+  if (listener_) return;
+  const Order own = order();
+  const auto feed = std::ranges::find(own.feeds(), site_.recorder, &Order::Feed::recorder);
+  auto listener = std::make_unique<Listener>(FeedUrl::parse(feed->url()), site_.ip, site_.date);
+  const std::scoped_lock lock(mutex_);
+  listener_ = std::move(listener);
+  failure_.clear();
+}
+
+// The first recorder to store a format wins. The feed piles up meanwhile.
+void Take::await_format(const std::stop_token& stop) {
+  for (Order own = order(); !own.has_format(); own = order()) {
+    rest(kBetweenLooks, stop);
+    cutter_.add(listener_->take());
+    const std::optional<Format> format =
+        cutter_.survey(date_of_ms(own.from_ms()), own.stream_kbps());
+    if (!format || format->live_since_ms() >= own.until_ms()) continue;
+    const std::vector<ServerId> voters = choose_voters(TitleId{own.id()}, site_);
+    const auto settle = [&](Order& stored) {
+      if (stored.has_format()) return;
+      *stored.mutable_format() = *format;
+      for (const ServerId voter : voters) stored.add_voters(raw(voter));
+      encoding(recipe_of(stored), stored.stream_kbps(), 1);  // throws if no picture would fit
+    };
+    amend(Orders(site_.cluster.store, stop).amend(own.id(), settle).value_or(own));
+  }
+}
+
+void Take::record(const std::stop_token& stop) {
+  const Order first = order();
+  if (!panel_) {
+    std::map<ServerId, Address> voters;
+    for (const std::uint32_t voter : first.voters()) {
+      const auto found = site_.in_file.servers.find(ServerId{voter});
+      if (found == site_.in_file.servers.end()) {
+        throw Error("its cluster file lacks server:{}, which keeps the recording", voter);
+      }
+      voters.insert(*found);
+    }
+    auto panel =
+        std::make_unique<recording::Panel>(TitleId{first.id()}, voters, site_.cluster.keys);
+    const std::scoped_lock lock(mutex_);
+    panel_ = std::move(panel);
+  }
+  // A block is proposed only once the one before it is stored. So the last but one that any server
+  // has is chosen, and a recorder that is far behind can take its cursor from there.
+  constexpr BlockIndex kWorthSkipping = 20;
+  Cursor cursor = first_cursor(first);
+  for (BlockIndex block = 0;;) {
+    while (block >= timeline_of(order()).blocks()) rest(kBetweenLooks, stop);
+    const recording::Panel::Sighting stored = store_block(block, cursor, stop);
+    cursor = stored.cursor.value_or(cursor);
+    block = stored.chosen_until > block + kWorthSkipping ? stored.chosen_until - 2 : block + 1;
+    const std::scoped_lock lock(mutex_);
+    figures_.blocks = block;
+    failure_.clear();
+  }
+}
+
+recording::Panel::Sighting Take::store_block(BlockIndex block, const Cursor& from,
+                                             const std::stop_token& stop) {
+  const Order own = order();
+  const Timeline timeline = timeline_of(own);
+  const Date end = air_date(timeline, timeline.first_frame(block + 1));
+  const auto since_the_end = [&] { return to_seconds(site_.date() - end); };
+  std::optional<Seconds> ready_at;
+  std::optional<Cutter::Block> made;
+  recording::Chunk chunk;
+  for (Seconds wait = 0;; rest(wait, stop)) {
+    cutter_.add(listener_->take());
+    const Layout layout = cutter_.plan(own, block, from);
+    const Seconds now = since_the_end();
+    const bool lacks = layout.ran_dry || cutter_.awaits_sound(own, block, layout, site_.date());
+    wait = std::clamp(-now, kBetweenGlances, kBetweenLooks);
+    if (now < 0 || (lacks && now < Turn::kPatience)) continue;
+    ready_at = ready_at.value_or(now);
+
+    const Turn turn{from.writer() == site_.recorder, from.flawed(), layout.cursor.flawed()};
+    // One that goes first need not look, since its proposal would find any block that is chosen.
+    if (!turn.wrote_the_last || turn.is_flawed) {
+      if (recording::Panel::Sighting seen = panel_->look(block); seen.cursor) return seen;
+    }
+    if (const Seconds left = turn.comes_at(*ready_at) - since_the_end(); left > 0) {
+      wait = std::min(left, kBetweenLooks);
+      continue;
+    }
+    if (!made) {
+      made = cutter_.cut(own, block, layout);
+      made->cursor.set_writer(site_.recorder);
+      chunk = recording::seal_chunk(title_of(own).key, TitleId{own.id()}, block, made->play,
+                                    made->scan);
+      *chunk.mutable_cursor() = made->cursor;
+    }
+    if (std::optional<Cursor> chosen = panel_->propose(block, chunk)) {
+      const std::scoped_lock lock(mutex_);
+      if (chosen->writer() == site_.recorder) {
+        ++figures_.written;
+        figures_.kept += made->kept ? 1 : 0;
+        figures_.missing_frames += made->missing;
+      }
+      return {chosen};
+    }
+    // Two recorders that have outbid each other must not try again in step.
+    wait = from.writer() == site_.recorder ? kBetweenGlances : kBetweenLooks;
+  }
+}
+
+}  // namespace kvod::capture

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "base/core/trouble.h"
+#include "film/capture/cut/cutter.h"
+#include "film/capture/feed/listener.h"
+#include "film/capture/site.h"
+#include "film/recording/panel.h"
+
+namespace kvod::capture {
+
+// One recorder's work on one order, on a thread of its own: it hears the feed, and sees each block
+// through to the servers. Once the order has its format, it needs no store.
+class Take {
+ public:
+  struct Figures {
+    BlockIndex blocks = 0;  // that have been stored, by either recorder
+    std::uint64_t written = 0;
+    std::uint64_t kept = 0;  // of those
+    std::uint64_t missing_frames = 0;
+    Seconds behind = 0;  // the air, at the end of the last stored block
+    bool is_whole = false;
+  };
+
+  // Keeps the reference.
+  Take(const Site& site, Order order);
+
+  // All three are for any thread.
+  void amend(const Order& order);
+  Figures figures() const;
+  Troubles troubles() const;
+
+ private:
+  Order order() const;
+  void run(const std::stop_token& stop);
+  void listen();
+  void await_format(const std::stop_token& stop);
+  void record(const std::stop_token& stop);
+  recording::Panel::Sighting store_block(BlockIndex block, const Cursor& from,
+                                         const std::stop_token& stop);
+
+  const Site& site_;
+  Cutter cutter_;
+  Date began_;
+  mutable std::mutex mutex_;  // guards the next five, which only the thread changes but the first
+  Order order_;
+  Figures figures_;
+  std::string failure_;
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<recording::Panel> panel_;
+  std::jthread thread_;  // last, so that it ends first
+};
+
+}  // namespace kvod::capture

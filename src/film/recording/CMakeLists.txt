@@ -1,0 +1,1 @@
+kvod_library(recording USES kvod_replication)

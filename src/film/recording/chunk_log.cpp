@@ -1,0 +1,200 @@
+#include "film/recording/chunk_log.h"
+
+#include <boost/endian/arithmetic.hpp>
+#include <cstring>
+
+#include "base/core/error.h"
+#include "film/media/asset.h"
+
+namespace kvod::recording {
+namespace {
+
+namespace endian = boost::endian;
+
+struct Header {
+  endian::big_uint32_t version = 1;
+  endian::big_uint32_t record = 0;
+  endian::big_int32_t block = 0;
+  endian::big_uint32_t bytes = 0;  // of the chunk that follows
+  endian::big_uint64_t ballot = 0;
+  endian::big_uint64_t chunk_checksum = 0;
+  endian::big_uint64_t checksum = 0;  // of all the fields above
+};
+static_assert(sizeof(Header) == 40);
+
+std::uint64_t checksum_of(const Header& header) {
+  return media::checksum_of(
+      {reinterpret_cast<const std::uint8_t*>(&header), offsetof(Header, checksum)});
+}
+
+bool is_a_block(BlockIndex block) { return block >= 0 && block < media::AssetIndex::kMaxBlocks; }
+
+Reply reply_with(Reply::Verdict verdict, std::uint64_t ballot = 0) {
+  Reply reply;
+  reply.set_verdict(verdict);
+  reply.set_ballot(ballot);
+  return reply;
+}
+
+}  // namespace
+
+ChunkLog::ChunkLog(std::unique_ptr<Medium> medium) : medium_(std::move(medium)) { recover(); }
+
+// Each record was synced before the next began, so only the last can be torn.
+void ChunkLog::recover() {
+  const std::uint64_t size = medium_->size();
+  while (end_ + sizeof(Header) <= size) {
+    Header header;
+    std::memcpy(static_cast<void*>(&header), medium_->read(end_, sizeof header).data(),
+                sizeof header);
+    if (header.checksum != checksum_of(header)) return;
+    if (header.version != Header().version || header.record > raw(Record::kTaught) ||
+        !is_a_block(header.block)) {
+      throw Error("the recording has a format that this program does not read");
+    }
+    const Place place{end_ + sizeof header, header.bytes, header.chunk_checksum};
+    const std::uint64_t next = place.offset + place.bytes;
+    if (next > size || (next == size && media::checksum_of(medium_->read(
+                                            place.offset, place.bytes)) != place.checksum)) {
+      return;
+    }
+    apply(static_cast<Record>(header.record.value()), header.block, header.ballot, place);
+    end_ = next;
+  }
+}
+
+Reply ChunkLog::answer(const Request& request) {
+  Reply reply;
+  if (!is_a_block(request.block())) return reply;
+  if (request.kind() == Request::LOOK || request.kind() == Request::FETCH) {
+    reply = tell_chosen(request).value_or(reply);
+  } else {
+    const std::scoped_lock writing(writing_);
+    std::optional<Reply> chosen = tell_chosen(request);
+    reply = chosen ? *std::move(chosen) : vote(request);
+  }
+  const std::scoped_lock lock(mutex_);
+  reply.set_chosen_until(chosen_.hull().until);
+  return reply;
+}
+
+std::optional<Reply> ChunkLog::tell_chosen(const Request& request) {
+  std::optional<Chunk> chunk = read(request.block());
+  if (!chunk) return std::nullopt;
+  Reply reply = reply_with(Reply::CHOSEN);
+  if (request.kind() == Request::LOOK) {
+    *reply.mutable_chunk()->mutable_cursor() = chunk->cursor();
+  } else {
+    *reply.mutable_chunk() = *std::move(chunk);
+  }
+  return reply;
+}
+
+Reply ChunkLog::vote(const Request& request) {
+  const BlockIndex block = request.block();
+  if (request.kind() == Request::TEACH) {
+    write(Record::kTaught, request);
+    return reply_with(Reply::CHOSEN);
+  }
+  std::unique_lock lock(mutex_);
+  voting_on_ = std::max(voting_on_, block);
+  const BlockIndex lacking = block - (chosen_ & BlockRange{0, block}).size();
+  lock.unlock();
+  const Slot slot = slot_of(block);
+  if (lacking > kMostLacking || slot.damaged) return {};
+
+  if (request.kind() == Request::COMMIT) {
+    if (!slot.chunk || slot.accepted < request.ballot()) return {};
+    write(Record::kCommitted, request);
+    return reply_with(Reply::CHOSEN);
+  }
+  if (request.ballot() < slot.promised) return reply_with(Reply::OUTBID, slot.promised);
+  if (request.kind() == Request::ACCEPT) {
+    write(Record::kAccepted, request);
+    return reply_with(Reply::GRANTED);
+  }
+  if (request.kind() != Request::PREPARE) return {};
+  Reply reply = reply_with(Reply::GRANTED, slot.accepted);
+  if (slot.chunk) {
+    std::optional<Chunk> accepted = load(block, *slot.chunk);
+    if (!accepted) return {};
+    *reply.mutable_chunk() = *std::move(accepted);
+  }
+  write(Record::kPromised, request);
+  return reply;
+}
+
+void ChunkLog::write(Record record, const Request& request) {
+  const bool has_chunk = record == Record::kAccepted || record == Record::kTaught;
+  const std::size_t bytes = has_chunk ? request.chunk().ByteSizeLong() : 0;
+  Bytes out(sizeof(Header) + bytes);
+  const std::span chunk = std::span(out).subspan(sizeof(Header));
+  if (has_chunk) request.chunk().SerializeWithCachedSizesToArray(chunk.data());
+  Header header{.record = raw(record),
+                .block = request.block(),
+                .bytes = static_cast<std::uint32_t>(bytes),
+                .ballot = request.ballot(),
+                .chunk_checksum = media::checksum_of(chunk)};
+  header.checksum = checksum_of(header);
+  std::memcpy(out.data(), &header, sizeof header);
+  medium_->append(end_, out);
+  apply(record, request.block(), request.ballot(),
+        {end_ + sizeof header, header.bytes, header.chunk_checksum});
+  end_ += out.size();
+}
+
+void ChunkLog::apply(Record record, BlockIndex block, std::uint64_t ballot, Place place) {
+  const std::scoped_lock lock(mutex_);
+  Slot& slot = slots_[block];
+  slot.promised = std::max(slot.promised, ballot);
+  if (record == Record::kAccepted) slot.accepted = ballot;
+  if (record == Record::kAccepted || record == Record::kTaught) {
+    slot.chunk = place;
+    slot.damaged = false;
+  }
+  if (record >= Record::kCommitted && slot.chunk && !slot.damaged) chosen_.insert(block);
+}
+
+std::optional<Chunk> ChunkLog::read(BlockIndex block) {
+  const std::optional<Place> place = has(block) ? slot_of(block).chunk : std::nullopt;
+  return place ? load(block, *place) : std::nullopt;
+}
+
+std::optional<Chunk> ChunkLog::load(BlockIndex block, Place place) {
+  const Bytes bytes = medium_->read(place.offset, place.bytes);
+  if (Chunk chunk; media::checksum_of(bytes) == place.checksum &&
+                   chunk.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return chunk;
+  }
+  const std::scoped_lock lock(mutex_);
+  Slot& slot = slots_[block];
+  // It may have been mended meanwhile.
+  if (slot.chunk.value_or(place).offset == place.offset) {
+    slot.damaged = true;
+    chosen_.erase(BlockRange{block, block + 1});
+  }
+  return std::nullopt;
+}
+
+ChunkLog::Slot ChunkLog::slot_of(BlockIndex block) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = slots_.find(block);
+  return found == slots_.end() ? Slot{} : found->second;
+}
+
+bool ChunkLog::has(BlockIndex block) const {
+  const std::scoped_lock lock(mutex_);
+  return chosen_.contains(block);
+}
+
+BlockSet ChunkLog::chosen() const {
+  const std::scoped_lock lock(mutex_);
+  return chosen_;
+}
+
+BlockIndex ChunkLog::voting_on() const {
+  const std::scoped_lock lock(mutex_);
+  return voting_on_;
+}
+
+}  // namespace kvod::recording

@@ -1,0 +1,115 @@
+#include "film/recording/panel.h"
+
+#include <fmt/core.h>
+
+#include "base/os/entropy.h"
+#include "film/recording/proposal.h"
+
+namespace kvod::recording {
+namespace {
+
+constexpr Duration kPatience = std::chrono::seconds(2);
+// Two blocks' worth. A server that falls further behind fetches what it has missed from its peers.
+constexpr std::size_t kMostWaiting = 8;
+
+}  // namespace
+
+Panel::Panel(TitleId title, const std::map<ServerId, Address>& voters, const auth::Keys& keys)
+    : title_(title), random_(os::fresh_seed()), voters_(voters.size()) {
+  for (const auto& voter : voters) {
+    threads_.emplace_back(
+        [this, voter, keys, number = threads_.size()](const std::stop_token& stop) {
+          RemoteLog log(voter.first, voter.second, keys, kPatience);
+          serve(number, voter.first, log, stop);
+        });
+  }
+}
+
+Panel::~Panel() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+}
+
+Panel::Sighting Panel::look(BlockIndex block) {
+  Request request;
+  request.set_block(block);
+  Sighting sighting;
+  const std::size_t majority = majority_of(threads_.size());
+  std::size_t answers = 0;
+  std::size_t holders = 0;
+  ask(request, [&](std::size_t /*voter*/, const Reply& reply) {
+    sighting.chosen_until = std::max(sighting.chosen_until, reply.chosen_until());
+    if (reply.verdict() == Reply::CHOSEN && ++holders == majority) {
+      sighting.cursor = reply.chunk().cursor();
+    }
+    return ++answers >= majority;
+  });
+  return sighting;
+}
+
+std::optional<Cursor> Panel::propose(BlockIndex block, const Chunk& chunk) {
+  const std::uint64_t ballot = Proposal::ballot_after(beaten_.first == block ? beaten_.second : 0,
+                                                      static_cast<std::uint32_t>(random_.next()));
+  Proposal proposal(block, threads_.size(), ballot, chunk);
+  for (bool moves = true; moves && proposal.state() == Proposal::State::kOpen;) {
+    moves = ask(proposal.request(),
+                [&, asked = proposal.request().kind()](std::size_t voter, const Reply& reply) {
+                  return proposal.hear(voter, asked, reply);
+                });
+  }
+  beaten_ = {block, proposal.highest_ballot()};
+  if (proposal.state() != Proposal::State::kChosen) return std::nullopt;
+  return proposal.chunk().cursor();
+}
+
+// False if all have answered, or time is up, and that was not enough.
+bool Panel::ask(const Request& request, const Listener& hear) {
+  const Time give_up = std::chrono::steady_clock::now() + kPatience;
+  std::unique_lock lock(mutex_);
+  current_ = std::make_shared<const Request>(request);
+  replies_.clear();
+  for (Voter& voter : voters_) {
+    std::erase_if(voter.waiting,
+                  [](const RequestRef& old) { return old->kind() == Request::LOOK; });
+    voter.waiting.push_back(current_);
+    if (voter.waiting.size() > kMostWaiting) voter.waiting.pop_front();
+  }
+  changed_.notify_all();
+  for (std::size_t heard = 0; heard < voters_.size(); ++heard) {
+    if (!changed_.wait_until(lock, give_up, [this] { return !replies_.empty(); })) return false;
+    const auto [voter, reply] = std::move(replies_.front());
+    replies_.pop_front();
+    if (hear(voter, reply)) return true;
+  }
+  return false;
+}
+
+void Panel::serve(std::size_t voter, ServerId id, RemoteLog& log, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  Voter& own = voters_[voter];
+  while (changed_.wait(lock, stop, [&] { return !own.waiting.empty(); }) &&
+         !stop.stop_requested()) {
+    const RequestRef request = std::move(own.waiting.front());
+    own.waiting.pop_front();
+    lock.unlock();
+    std::optional<Reply> reply = log.ask(title_, *request);
+    lock.lock();
+    // A server whose disk is full still answers a look.
+    if (!reply || request->kind() != Request::LOOK || reply->verdict() == Reply::CHOSEN) {
+      own.absence = reply ? "" : fmt::format("server:{} {}", raw(id), log.why_unanswered());
+    }
+    if (request != current_) continue;
+    replies_.emplace_back(voter, std::move(reply).value_or(Reply()));
+    changed_.notify_all();
+  }
+}
+
+std::vector<std::string> Panel::absentees() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> sentences;
+  for (const Voter& voter : voters_) {
+    if (!voter.absence.empty()) sentences.push_back(voter.absence);
+  }
+  return sentences;
+}
+
+}  // namespace kvod::recording

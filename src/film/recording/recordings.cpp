@@ -1,0 +1,122 @@
+#include "film/recording/recordings.h"
+
+#include <ranges>
+
+#include "base/core/error.h"
+#include "base/os/durable.h"
+
+namespace kvod::recording {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kExtension = ".recording";
+// A recording stops this far short of a full disk, so that the server can still write its notes.
+constexpr std::uint64_t kRoomLeft = 16 << 20;
+
+class LogFile final : public Medium {
+ public:
+  explicit LogFile(const fs::path& path)
+      : path_(path),
+        writer_(path, media::File::Mode::kWrite),
+        reader_(path, media::File::Mode::kRead) {
+    os::sync_with_name(path);
+  }
+
+  std::uint64_t size() const override { return reader_.size(); }
+  Bytes read(std::uint64_t offset, std::size_t bytes) const override {
+    return reader_.read(offset, bytes);
+  }
+  // Syncing by name also notices a file that has been deleted, or whose disk has gone.
+  void append(std::uint64_t offset, ByteView bytes) override {
+    if (size() > offset) writer_.resize(offset);
+    writer_.write(offset, bytes);
+    os::sync(path_);
+  }
+
+ private:
+  fs::path path_;
+  media::File writer_;
+  media::File reader_;
+};
+
+}  // namespace
+
+std::string Recordings::answer(TitleId title, const std::string& request) {
+  Request asked;
+  if (!asked.ParseFromString(request)) throw Error("the request is malformed");
+  const bool only_reads = asked.kind() == Request::LOOK || asked.kind() == Request::FETCH;
+  if (asked.has_chunk()) assets_.require_room(kRoomLeft);
+  const std::shared_ptr<ChunkLog> log = only_reads ? find(title) : open(title);
+  return (log ? log->answer(asked) : Reply()).SerializeAsString();
+}
+
+std::shared_ptr<ChunkLog> Recordings::find(TitleId title) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = logs_.find(title);
+  return found == logs_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<ChunkLog> Recordings::open(TitleId title) {
+  if (std::shared_ptr<ChunkLog> log = find(title)) return log;
+  const std::scoped_lock opening(opening_);
+  if (std::shared_ptr<ChunkLog> log = find(title)) return log;
+  if (!fs::exists(path_of(title))) assets_.require_room(kRoomLeft);
+  auto log = std::make_shared<ChunkLog>(std::make_unique<LogFile>(path_of(title)));
+  const std::scoped_lock lock(mutex_);
+  return logs_[title] = std::move(log);
+}
+
+std::vector<TitleId> Recordings::list() const {
+  const std::scoped_lock lock(mutex_);
+  const auto titles = std::views::keys(logs_);
+  return {titles.begin(), titles.end()};
+}
+
+void Recordings::scan() {
+  std::error_code gone;
+  for (const TitleId title : list()) {
+    if (!fs::exists(path_of(title), gone)) forget(title);
+  }
+  for (const fs::path& file : assets_.files()) {
+    const std::optional<TitleId> title = media::title_from_hex(file.stem().string());
+    if (title && file.extension() == kExtension) open(*title);
+  }
+}
+
+void Recordings::remove(TitleId title) {
+  const std::scoped_lock opening(opening_);
+  fs::remove(path_of(title));
+  forget(title);
+}
+
+fs::path Recordings::path_of(TitleId title) const {
+  return assets_.whole_path(title).replace_extension(kExtension);
+}
+
+void Recordings::forget(TitleId title) {
+  const std::scoped_lock lock(mutex_);
+  logs_.erase(title);
+  served_.erase(title);
+}
+
+void Recordings::set_served(TitleId title, bool served) {
+  const std::scoped_lock lock(mutex_);
+  if (served && logs_.contains(title)) {
+    served_.insert(title);
+  } else {
+    served_.erase(title);
+  }
+}
+
+bool Recordings::serves(TitleId title) const {
+  const std::scoped_lock lock(mutex_);
+  return served_.contains(title);
+}
+
+std::set<TitleId> Recordings::served() const {
+  const std::scoped_lock lock(mutex_);
+  return served_;
+}
+
+}  // namespace kvod::recording

@@ -1,0 +1,78 @@
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "base/io/loop.h"
+#include "film/capture/recorder.h"
+#include "operate/cluster/credentials.h"
+#include "operate/daemon/admin_server.h"
+#include "operate/daemon/daemon.h"
+#include "operate/daemon/trouble_log.h"
+#include "service/store/etcd/agreed_clock.h"
+#include "service/store/etcd/reachability.h"
+
+namespace kvod::daemon {
+namespace {
+
+Json describe_recordings(const capture::Recorder::Status& status) {
+  Json recordings = Json::object();
+  for (const auto& [name, take] : status.takes) {
+    recordings["blocks"][name] = take.blocks;
+    recordings["written"][name] = take.written;
+    recordings["kept"][name] = take.kept;
+    recordings["missing_frames"][name] = take.missing_frames;
+    recordings["behind_s"][name] = take.behind;
+  }
+  return recordings;
+}
+
+}  // namespace
+
+void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
+  const cluster::Node& node = cluster.node({cluster::Role::kRecorder, id});
+  const auth::Keys keys = cluster::load_keys(cluster);
+  const store::StoreConfig store = cluster::store_config(cluster, node);
+  const Time started = io::Loop::now();
+  const store::AgreedClock clock(store);
+  const store::Reachability reachability(store);
+  const capture::Recorder recorder(
+      {.recorder = id,
+       .ip = node.address.ip,
+       .cluster = {store, keys, cluster.all(cluster::Role::kServer).size()},
+       .in_file = cluster.directory(),
+       .date = [&clock] { return clock.date(io::Loop::now()).value_or(store::date_now()); }});
+
+  const auto troubles = [&] {
+    return joined({recorder.status().troubles, reachability.troubles()});
+  };
+  const auto status = [&](Time now) -> Json {
+    const capture::Recorder::Status own = recorder.status();
+    rusage used{};
+    getrusage(RUSAGE_SELF, &used);
+    return {{"node", node.name.to_string()},
+            {"role", cluster::facts_of(node.name.role).name},
+            {"version", KVOD_VERSION},
+            {"healthy", own.has_read_orders},
+            {"trouble", own.has_read_orders ? Json() : Json("waiting for the store")},
+            {"troubles", troubles()},
+            {"uptime_s", to_seconds(now - started)},
+            {"cpu_s", 1.0 * std::clock() / CLOCKS_PER_SEC},
+            {"peak_memory_bytes", used.ru_maxrss * 1024},
+            {"recordings", describe_recordings(own)}};
+  };
+
+  io::Loop loop;
+  TroubleLog trouble_log;
+  io::Timer look(loop, [&](Time now) {
+    trouble_log.note(now, troubles());
+    look.set(now + std::chrono::seconds(1));
+  });
+  look.set(started);
+  const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
+  const AdminServer admin(node.second_address(), keys, {loop, status});
+  spdlog::info("kvod {} records feeds, with administration at http://{}", KVOD_VERSION,
+               node.second_address().to_string());
+  loop.run();
+  spdlog::info("stopped");
+}
+
+}  // namespace kvod::daemon

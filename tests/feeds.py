@@ -1,0 +1,76 @@
+"""A live feed of numbered pictures, with a beep at the start of every second."""
+
+import contextlib
+import ipaddress
+import socket
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from film_checks import stock_film
+from harness import Cluster, wait_until
+from viewing import COUNTER_GRAPH, FPS, TITLE
+
+LAP_S = 2**33 / 90_000  # of the clock of MPEG-TS
+GRAPH = f"{COUNTER_GRAPH.split(';sine')[0]};sine=b=2:r=48000"
+
+CLOSED_GROUPS = ("-c:v", "libx264", "-preset", "veryfast", "-x264-params",
+                 "keyint=12:scenecut=0:bframes=2", "-c:a", "aac")
+BROADCAST = ("-vf", "setfield=tff", "-c:v", "mpeg2video", "-flags", "+ilme+ildct", "-g", 15,
+             "-bf", 2, "-b:v", "3M", "-c:a", "mp2")
+
+
+def free_group(cluster: Cluster) -> str:
+    """An address and port of this cluster's own, since tests may share the loopback network."""
+    host = ipaddress.ip_address(cluster.nodes["recorder:0"]["address"].split(":")[0])
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
+        probe.bind(("127.0.0.1", 0))
+        return f"{host + (112 << 24)}:{probe.getsockname()[1]}"
+
+
+def make_feed(folder: Path, seconds: int, coding: tuple[object, ...]) -> Path:
+    """Encoded beforehand, so that sending it takes no time."""
+    film = folder / "feed.ts"
+    master = stock_film("-filter_complex", GRAPH, "-t", seconds)
+    subprocess.run(["ffmpeg", "-v", "error", "-y", "-i", master, *map(str, coding), film],
+                   check=True, stdin=subprocess.DEVNULL)
+    return film
+
+
+@contextlib.contextmanager
+def on_air(film: Path, url: str, wraps_after_s: float) -> Iterator[subprocess.Popen[bytes]]:
+    """Sends to loopback alone."""
+    rtp = url.startswith("rtp")
+    command = ["ffmpeg", "-v", "error", "-re", "-i", str(film), "-c", "copy",
+               "-output_ts_offset", str(LAP_S - wraps_after_s),
+               "-f", "rtp_mpegts" if rtp else "mpegts",
+               f"{url}?ttl=0&localaddr=127.0.0.1&pkt_size={1328 if rtp else 1316}"]
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL) as sender:
+        try:
+            yield sender
+        finally:
+            sender.kill()
+
+
+def order(cluster: Cluster, url: str, *flags: object, name: str = TITLE) -> None:
+    """Returns once both recorders are listening."""
+    cluster.kvod("capture", url, "--name", name, *flags)
+    wait_until(lambda: all(name in figures(cluster, number, "blocks") for number in (0, 1)))
+
+
+def figures(cluster: Cluster, recorder: int, which: str) -> dict[str, Any]:
+    found: dict[str, Any] = cluster.status(f"recorder:{recorder}").get("recordings", {})
+    return dict(found.get(which, {}))
+
+
+def listed(cluster: Cluster, name: str = TITLE) -> dict[str, Any]:
+    """The edition that is on view, if there is one."""
+    titles = cluster.json("titles")["titles"]
+    return next((title for title in titles if title["name"] == name and not title["retired"]), {})
+
+
+def frames_stored(cluster: Cluster, name: str = TITLE) -> int:
+    """For blocks of twelve frames."""
+    assert FPS == 25
+    return 12 * max(int(figures(cluster, number, "blocks").get(name, 0)) for number in (0, 1))
