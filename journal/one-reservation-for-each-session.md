@@ -24,6 +24,11 @@ We had expected the overlaps and the boxes that are away to cause the refusals i
 
 The cures were measured together. The last three each turned the one test that names them.
 
+The whole of million-homes then met all its targets: 249,444 viewers, nobody refused, 44,057 server streams (planned, before the rule below on leaving a crowd).
+Friday night was not planned again. Paused viewers now count in the test for drifting apart, less an estimate of their part, and by our arithmetic Friday passes that test by only 2%.
+
+Of the swarm's evenings 940001 to 940300, 295 pass, and none gives a wrong answer. 940139, 940149, 940232 and 940258 fail on 8da2fa5c too, and 940193 does not. They were not traced.
+
 ## The shape
 
 - A `Reservation` is a value that its viewer holds. `Reservations` takes out exactly what it put in, in whole units, and asserts that no sum goes under zero.
