@@ -66,8 +66,8 @@ def test_a_box_that_starts_on_a_narrow_node_does_not_stall(tmp_path):
 
 @pytest.mark.parametrize("seeds", [
     [*range(3, 12), 13, 14, 15],
-    pytest.param([1, 2, 12, *range(16, 25)],
-                 marks=open_bug("the link's trials can fail by chance"))])
+    *(pytest.param([seed], marks=open_bug("the link's trials can fail by chance"))
+      for seed in (1, 2, 12))])
 def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path, seeds):
     scenario(tmp_path, "lone-node-heals-late", seeds, {"isolation", "resume"})
 

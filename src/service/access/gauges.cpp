@@ -61,13 +61,17 @@ void Gauges::note_strain(Time now, double strain) {
 
 bool Gauges::is_overloaded() const { return pace_ == Pace::kBusy && short_for_ >= kHiccup; }
 
+capacity::Allowance allowance_when_spent(Rate lasting, std::size_t sessions, std::size_t peers) {
+  const auto viewers = static_cast<double>(sessions);
+  return {.reserved = lasting + (peers == 0 ? kMoreStreamsAlone * viewers : Rate{}),
+          .with_starts = lasting + (peers == 0 ? kStartsAlone : kStartsInAHub) * viewers};
+}
+
 capacity::Allowance Gauges::allowance(Time now) const {
   if (!cpu_.is_late() || !processors_.is_spent()) return {};
   const sharing::AccessFigures figures = policy_.figures(now);
-  const Rate lasting = figures.reserved_streams - figures.starting_streams;
-  const auto viewers = static_cast<double>(sessions_.size());
-  return {.reserved = lasting + (is_alone() ? kMoreStreamsAlone * viewers : Rate{}),
-          .with_starts = lasting + (is_alone() ? kStartsAlone : kStartsInAHub) * viewers};
+  return allowance_when_spent(figures.reserved_streams - figures.starting_streams, sessions_.size(),
+                              limits_.peers.size());
 }
 
 void Gauges::recall_findings(Time now) {

@@ -8,6 +8,8 @@
 namespace kvod::access {
 
 sharing::AccessLimits limits_of(const Config& config, const Directory& directory);
+// What a node may lease while it is late and has no processor time left. `lasting` is leased now.
+capacity::Allowance allowance_when_spent(Rate lasting, std::size_t sessions, std::size_t peers);
 
 // What an access node can really send: the least of its budget, its link and its
 // processor. It keeps the sender and policy within that.
