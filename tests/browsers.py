@@ -170,7 +170,8 @@ class Page:
     def all_in_view(self):
         return self.driver.execute_script("""
           const parts = document.querySelectorAll(
-            '#picture, #seek, #remote :is(button, input, select:not([hidden]))');
+            '#picture, #seek, #remote :is(button:not(#live[hidden]), input, ' +
+            'select:not([hidden]))');
           return [...parts].every((part) => {
             const {left, top, width, height, right, bottom} = part.getBoundingClientRect();
             return left >= 0 && top >= 0 && right <= innerWidth && bottom <= innerHeight &&
