@@ -56,8 +56,10 @@ One run each. On 8 cores of a busy machine there were 4 access nodes, 10 servers
 | 1 s | 32; 68,900 | All those, with the host taking about a core away | 8,792,463 | 4,371,427 |
 | 1 s | 32; 70,000 | And regrouping put off, and film sent by a thread of its own | 1,423 | 0 |
 | 5 s | 32; 70,000 | The same | 652,556 | 11,321 |
+| 1 s | 32; 70,000 | e156cab1: also the unicast socket, and cheaper boxes and saves | 568 | 0 |
+| 5 s | 32; 70,000 | The same | 152,774 | 0 |
 
-After that stop of 5 s the nodes fetched 11,000 lost blocks a second, as many as a late node may. The cure for the unicast socket came afterwards, from reading the loop, and has not been measured by itself.
+After the first full-size stop of 5 s the nodes fetched 11,000 lost blocks a second, as many as a late node may. The cure for the unicast socket came afterwards, from reading the loop, and has not been measured by itself.
 
 The first three cures were not run apart, nor were the last two. The small rig passed where the full size failed, so it proves little.
 In that failure the asks were gone, at 11,000 a second, but the nodes sent only half of their film, and evicted 11,600 pinned blocks a second.
