@@ -35,4 +35,7 @@ My first guard covered every film that had been taken over. The model test then 
 `tests/record_check` plays households of boxes, pages, HLS and RTSP players through kills, pauses, cuts, a change of the cluster key, a licence's end and a wrong clock. Each of its nine checks must also notice a record that is spoilt on purpose.
 Three runs kept every promise, over 1,239 sittings and 205,000 decoded pictures. Its page has no browser and its households use one screen at a time, so it met none of the finds.
 
+After the cures, at `8682a436`, a fourth run kept every promise over 366 sittings. The audit's `households` kept every rule on the five fresh seeds 5501 to 5505, over 5,260 sessions and 125 faults.
+The cures have been tried only by the finds' own scripts and by new tests.
+
 Not tried: changes of the billing key, wrong clocks on access nodes or gateways, limits of screens under faults, overload, damaged disks, and boxes of 3.0.0.

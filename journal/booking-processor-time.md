@@ -63,3 +63,20 @@ Once each, beside other work on the machine's other cores.
 - **Servers book no processor time.** The old door kept them safe by accident. With it open, seed 26 of the overload swarm left three servers saturated for good, until a late node stopped restarting film that it had queued. Seed 28 of that scenario still did so.
 - **The few guests who resume late** had moved with a waiting control, and their pictures then starved. By our reading, a starved box's renewal queues as a control, behind all that wait for time. It should go ahead, as a still picture does, but a box that lies could then use the room for a failure.
 - **A lull still lets a crowd in.** On one shared core, 593 viewers became 756 within five seconds.
+
+## hub-of-two on quiet cores: the door is now too bold
+
+Run once at `8682a436`, on 32 cores with nothing else at work. The old door had admitted about 2,200 of the 8,750. This one admitted 6,750, and the survivor of the kill collapsed.
+
+| Second | Frames presented | In gaps | Feeds | Reads lost by the node | Pinned blocks evicted |
+|---|---|---|---|---|---|
+| 62, with both nodes | 164,000 | 0 | 7,500 | 0 | |
+| 65, the kill | 156,000 | 11 | 7,000 | 16,900 | 1,840 |
+| 68 | 47,700 | 37,300 | 9,300 | 53,200 | 2,970 |
+| 74 | 26,900 | 136,000 | 15,700 | 58,400 | 2,080 |
+| 83 | 55,600 | 55,100 | 14,100 | 6,000 | |
+
+Each row is the mean of three seconds, by `bench/timeline`. The whole cluster took 13 cores, so the machine was not the limit.
+
+The account books what a node sends, and its sessions. But the first things to give were on the way in: the socket buffers overflowed and the synch buffer evicted film that was still needed, and then the feeds doubled.
+Neither intake nor the buffer is booked for a guest. That is a reading of the counters, and no cure has been tried. Simulated pairs had passed, and their nodes have no receiving threads to fall behind.
