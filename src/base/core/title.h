@@ -7,6 +7,7 @@
 
 #include "base/core/bytes.h"
 #include "base/core/ids.h"
+#include "base/core/protection.h"
 #include "base/core/time.h"
 #include "base/core/timeline.h"
 #include "base/core/tracks.h"
@@ -64,6 +65,7 @@ struct Title {
   FrameIndex place_shift = 0;              // a stored place plus this is a frame of this edition
   std::chrono::milliseconds retired_at{};  // since 1970, if it is retired
   Rate rate = kOneStream;                  // what one viewer's play of its asset takes
+  std::optional<Protection> protection;    // the film's, so the same in all its editions
 
   AudioTraits audio(std::size_t track) const {
     return track < audio_traits.size() ? audio_traits[track] : AudioTraits{};

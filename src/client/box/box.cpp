@@ -44,6 +44,7 @@ Title title_of(const wire::Description& description) {
         std::chrono::milliseconds(description.live_since_ms()));
   }
   title.retired = description.retired();
+  if (description.is_protected()) title.protection.emplace();
   if (description.rate_streams() > 0) {
     // The box's memory is divided by it.
     constexpr double kLeastStreams = 0.01;
@@ -245,6 +246,9 @@ class Box::Impl {
     }
     Title title = title_of(description);
     if (!title.timeline.is_sound()) return refuse(now, Refusal::kNoSuchTitle, "no such title");
+    if (title.protection && options_.passes_film_on_clear) {
+      return refuse(now, Refusal::kNotAllowed, Protection::kOnlyEncrypted);
+    }
     hub_.learn(description.hub(), from);
     Playback::Setup setup{random_.next() | 1, std::move(title), first_frame_, give_up_at_,
                           possible_date(description.date_ms())};

@@ -49,6 +49,8 @@ struct Options {
   bool waits_at_end = false;
   // For an owner that is full: only a screen whose viewing is still open is admitted.
   bool takes_no_newcomer = false;
+  // For an owner that sends the film to another device unencrypted: a protected film is refused.
+  bool passes_film_on_clear = false;
   // All the time for which the owner's clock has stood still. Null if it never does.
   std::function<Duration()> time_asleep = time_suspended;
   std::optional<Rate> line;  // what its line carries, if that is more than the usual 8 streams

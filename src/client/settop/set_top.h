@@ -23,6 +23,7 @@ class SetTop {
     bool owner_proves_play = false;
     bool waits_at_end = false;
     bool takes_no_newcomer = false;
+    bool passes_film_on_clear = false;
     bool brings_no_grant = false;  // its player cannot show one, so only the cluster knows of it
     // If there are any, these are the access nodes, and not those of the cluster file.
     std::vector<cluster::Node> access_nodes;

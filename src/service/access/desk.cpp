@@ -48,6 +48,7 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     description.set_date_ms(boxes_.date(now).time_since_epoch().count());
     description.set_id(raw(title->id));
     description.set_retired(title->retired);
+    description.set_is_protected(title->protection.has_value());
     description.set_frames(title->timeline.extent.end);
     if (const std::optional<Date> since = title->timeline.extent.live_since) {
       description.set_live_since_ms(since->time_since_epoch().count());

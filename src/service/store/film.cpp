@@ -45,7 +45,8 @@ Film Film::of(const Title& title) {
           .copies = {title.copies},
           .about = {title.about},
           .window = {title.window},
-          .own_labels = {title.labels}};
+          .own_labels = {title.labels},
+          .protection = {title.protection}};
 }
 
 bool Film::has_id(std::string_view id) const {
@@ -92,6 +93,7 @@ Title Film::title(const Edition& edition) const {
                .film_id = identity.value.id,
                .aliases = identity.value.aliases,
                .place_shift = edition.place_shift};
+  joined.protection = protection.value;
   if (!is_latest) joined.about.poster = 0;  // the poster is stored beside the latest edition alone
   if (joined.retired) {
     joined.retired_at = std::chrono::milliseconds(

@@ -155,7 +155,7 @@ struct Film {
   static auto parts(auto& film) {
     return std::tie(film.identity, film.name, film.current, film.retired, film.copies, film.about,
                     film.window, film.sidecar_labels, film.own_labels, film.delivered,
-                    film.lapsed_labels);
+                    film.lapsed_labels, film.protection);
   }
 
   bool operator==(const Film&) const = default;
@@ -174,6 +174,7 @@ struct Film {
   Versioned<Delivered> delivered;
   // A sidecar's labels that `titles describe` dropped, though it said nothing of labels.
   Versioned<std::vector<std::string>> lapsed_labels;
+  Versioned<std::optional<Protection>> protection;
   // These only grow, so that no repeat is taken for news.
   std::set<std::string> delivered_as;  // names and ids
   std::set<MasterHash> masters;        // those of purged editions too

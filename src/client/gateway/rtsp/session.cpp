@@ -53,6 +53,7 @@ void Session::attach() {
   tuner_.plug({.token = order_.token,
                .owner_names_place = true,
                .waits_at_end = true,
+               .passes_film_on_clear = true,
                .brings_no_grant = true},
               std::shared_ptr<Screen>(shared_from_this(), &session_), next_check_.get_executor());
   keep_checking();

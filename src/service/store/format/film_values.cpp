@@ -79,6 +79,50 @@ Delivered read_delivered(const stored::Film::Delivered& in) {
           .recorded_since = in.recorded_since()};
 }
 
+void write_protection(const Protection& protection, stored::Protection& out) {
+  out.set_scheme(raw(protection.scheme));
+  out.set_licensor(raw(protection.licensor));
+  for (const ContentKey& key : protection.keys) {
+    stored::Protection::Key& stored_key = *out.add_keys();
+    stored_key.set_id(key.id.data(), key.id.size());
+    stored_key.set_secret(key.secret.data(), key.secret.size());
+    stored_key.set_constant_iv(key.constant_iv.data(), key.constant_iv.size());
+    for (const DrmSystem& system : key.systems) {
+      stored::Protection::System& stored_system = *stored_key.add_systems();
+      stored_system.set_id(system.id.data(), system.id.size());
+      stored_system.set_pssh(system.pssh);
+      stored_system.set_dash_xml(system.dash_xml);
+      stored_system.set_hls_key(system.hls_key);
+    }
+  }
+}
+
+Uuid sixteen_bytes(const std::string& bytes) {
+  Uuid all{};
+  if (bytes.size() != all.size()) throw Error("a film's protection has a key or id cut short");
+  std::ranges::copy(bytes, all.begin());
+  return all;
+}
+
+Protection read_protection(const stored::Protection& in) {
+  if (in.keys().empty() || in.scheme() > 1 || in.licensor() > 1) {
+    throw Error("a film's protection has no key, or is of an unknown kind");
+  }
+  Protection protection{.scheme = static_cast<Protection::Scheme>(in.scheme()),
+                        .licensor = static_cast<Protection::Licensor>(in.licensor())};
+  for (const auto& stored_key : in.keys()) {
+    ContentKey key{.id = sixteen_bytes(stored_key.id()),
+                   .secret = sixteen_bytes(stored_key.secret()),
+                   .constant_iv = sixteen_bytes(stored_key.constant_iv())};
+    for (const auto& system : stored_key.systems()) {
+      key.systems.push_back(
+          {sixteen_bytes(system.id()), system.pssh(), system.dash_xml(), system.hls_key()});
+    }
+    protection.keys.push_back(std::move(key));
+  }
+  return protection;
+}
+
 }  // namespace
 
 Edition read_edition(const stored::Edition& in) {
@@ -135,6 +179,7 @@ std::string encode(const Film& film) {
   add_all(out.mutable_sidecar_labels(), film.sidecar_labels.value);
   add_all(out.mutable_own_labels(), film.own_labels.value);
   add_all(out.mutable_lapsed_labels(), film.lapsed_labels.value);
+  if (film.protection.value) write_protection(*film.protection.value, *out.mutable_protection());
   write_delivered(film.delivered.value, *out.mutable_delivered());
   add_all(out.mutable_delivered_as(), film.delivered_as);
   add_all(out.mutable_masters(), film.masters);
@@ -164,6 +209,7 @@ Film decode_film(std::string_view value) {
   film.sidecar_labels.value.assign(in.sidecar_labels().begin(), in.sidecar_labels().end());
   film.own_labels.value.assign(in.own_labels().begin(), in.own_labels().end());
   film.lapsed_labels.value.assign(in.lapsed_labels().begin(), in.lapsed_labels().end());
+  if (in.has_protection()) film.protection.value = read_protection(in.protection());
   read_description(in.description(), film);
   for (const auto& edition : in.editions()) {
     film.editions.emplace(TitleId{edition.id()}, read_edition(edition));
