@@ -23,7 +23,7 @@ install(FILES cmake/kvod-config.cmake cmake/dependencies.cmake DESTINATION ${pac
 foreach(header IN ITEMS
         base/core/address base/core/bytes base/core/error base/core/ids base/core/time base/core/title
         base/core/place client/box/box client/box/decoder client/box/observer film/media/frames
-        base/core/timeline base/core/tracks base/core/units
+        base/core/protection base/core/timeline base/core/tracks base/core/units
         protocol/wire/block protocol/wire/inlet protocol/wire/network protocol/wire/packet
         protocol/wire/packets)
   cmake_path(GET header PARENT_PATH folder)
