@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <optional>
 #include <string>
 #include <vector>
@@ -45,6 +46,8 @@ struct LicenceWindow {
 // name, rights, window and copies are the film's, and so the same in all its editions.
 struct Title {
   static constexpr std::size_t kUsualCopies = 3;  // and the fewest
+  // How far a title's busy scenes may run ahead of its rate: journal/a-rate-for-each-title.md.
+  static constexpr Seconds kMostBorrowed = 0.5;
 
   TitleId id{};
   std::string name;
@@ -66,6 +69,15 @@ struct Title {
   std::chrono::milliseconds retired_at{};  // since 1970, if it is retired
   Rate rate = kOneStream;                  // what one viewer's play of its asset takes
   std::optional<Protection> protection;    // the film's, so the same in all its editions
+  std::uint32_t rate_kbps = 0;             // the same as ingest measured it, or else 0
+  VideoTraits video;
+
+  // The catalog keeps kbit/s, since an operator may change the size of a stream. Leases count in
+  // thousandths of a stream, and a box takes no title for less than a hundredth.
+  void count_in_streams_of(double stream_kbps) {
+    if (rate_kbps == 0) return;
+    rate = from_streams(std::max(10.0, std::ceil(1000.0 * rate_kbps / stream_kbps)) / 1000);
+  }
 
   AudioTraits audio(std::size_t track) const {
     return track < audio_traits.size() ? audio_traits[track] : AudioTraits{};

@@ -6,8 +6,76 @@
 #include <string>
 #include <vector>
 
-// What is known of a film's sound, subtitles and captions.
+// What is known of a film's pictures, sound, subtitles and captions.
 namespace kvod {
+
+// The numbers of both are stored, and travel on the wire.
+enum class VideoCodec : std::uint8_t { kH264 = 0, kHevc = 1 };
+enum class DynamicRange : std::uint8_t { kSdr = 0, kPq = 1, kHlg = 2 };
+
+struct VideoTraits {
+  VideoCodec codec = VideoCodec::kH264;
+  int width = 0;  // 0 if the size is not known; it is then at most HD
+  int height = 0;
+  bool ten_bits = false;
+  DynamicRange range = DynamicRange::kSdr;
+
+  // Either way up, and with the 8 lines that some encoders do not crop.
+  bool is_beyond_hd() const {
+    return std::max(width, height) > 1920 || std::min(width, height) > 1088;
+  }
+
+  // The store and the wire each have such a message.
+  template <typename Message>
+  static VideoTraits read(const Message& in) {
+    return {static_cast<VideoCodec>(in.codec()), in.width(), in.height(), in.ten_bits(),
+            static_cast<DynamicRange>(in.range())};
+  }
+  template <typename Message>
+  void write(Message& out) const {
+    out.set_codec(static_cast<std::uint32_t>(codec));
+    out.set_width(width);
+    out.set_height(height);
+    out.set_ten_bits(ten_bits);
+    out.set_range(static_cast<std::uint32_t>(range));
+  }
+
+  bool operator==(const VideoTraits&) const = default;
+};
+
+inline const char* codec_name(VideoCodec codec) {
+  return codec == VideoCodec::kHevc ? "hevc" : "h264";
+}
+
+// As in RFC 6381, with the highest profile and level that ingest allows such pictures. Players use
+// it only to see whether they could play the film, and read the true values from the stream.
+inline std::string codec_string(const VideoTraits& video) {
+  const bool large = video.is_beyond_hd();
+  if (video.codec == VideoCodec::kH264) return large ? "avc1.640034" : "avc1.64002a";
+  return std::string(video.ten_bits ? "hvc1.2.4" : "hvc1.1.6") + (large ? ".L153.B0" : ".L123.B0");
+}
+
+// As HLS calls them.
+inline const char* range_name(DynamicRange range) {
+  if (range == DynamicRange::kPq) return "PQ";
+  return range == DynamicRange::kHlg ? "HLG" : "SDR";
+}
+
+// What a box or its player can show beyond 8-bit H.264 in HD, which every box can.
+struct VideoSupport {
+  bool hevc = false;  // in the Main and Main 10 profiles
+  bool uhd = false;
+  bool hdr = false;
+
+  static constexpr VideoSupport all() { return {true, true, true}; }
+
+  // In words for a viewer. Empty if it can show those pictures.
+  std::string_view lacks_for(const VideoTraits& video) const {
+    if (video.codec == VideoCodec::kHevc && !hevc) return "HEVC";
+    if (video.is_beyond_hd() && !uhd) return "pictures larger than HD";
+    return video.range != DynamicRange::kSdr && !hdr ? "HDR" : "";
+  }
+};
 
 // The numbers are stored, and travel on the wire.
 enum class AudioCodec : std::uint8_t { kAac = 0, kAc3 = 1, kEac3 = 2 };
