@@ -16,6 +16,10 @@ constexpr Rate kMoreStreamsAlone = from_streams(0.05);
 constexpr Rate kStartsAlone = from_streams(0.15);
 constexpr Rate kStartsInAHub = from_streams(0.03);
 
+Rate lasting_of(const sharing::AccessFigures& figures) {
+  return figures.reserved_streams - figures.starting_streams;
+}
+
 }  // namespace
 
 sharing::AccessLimits limits_of(const Config& config, const Directory& directory) {
@@ -51,12 +55,12 @@ void Gauges::set_budget(Rate streams) {
 
 void Gauges::note_strain(Time now, double strain) {
   const sharing::AccessFigures figures = policy_.figures(now);
-  const Rate lasting = figures.reserved_streams - figures.starting_streams;
-  processors_.note(now, strain,
-                   {.work = capacity::work_of(sessions_.size(), lasting, figures.starting_streams),
-                    .viewers = sessions_.size(),
-                    .away = figures.away_streams,
-                    .late = cpu_.is_late()});
+  processors_.note(
+      now, strain,
+      {.work = capacity::work_of(sessions_.size(), lasting_of(figures), figures.starting_streams),
+       .viewers = sessions_.size(),
+       .away = figures.away_streams,
+       .late = cpu_.is_late()});
 }
 
 bool Gauges::is_overloaded() const { return pace_ == Pace::kBusy && short_for_ >= kHiccup; }
@@ -69,8 +73,7 @@ capacity::Allowance allowance_when_spent(Rate lasting, std::size_t sessions, std
 
 capacity::Allowance Gauges::allowance(Time now) const {
   if (!cpu_.is_late() || !processors_.is_spent()) return {};
-  const sharing::AccessFigures figures = policy_.figures(now);
-  return allowance_when_spent(figures.reserved_streams - figures.starting_streams, sessions_.size(),
+  return allowance_when_spent(lasting_of(policy_.figures(now)), sessions_.size(),
                               limits_.peers.size());
 }
 

@@ -1,5 +1,6 @@
 #include "service/sharing/access/regrouper.h"
 
+#include "service/sharing/access/regroup_agenda.h"
 #include "service/sharing/access/scans.h"
 
 namespace kvod::sharing {
@@ -113,11 +114,6 @@ struct Regrouper::Pass {
     for (const BlockRange run : blocks) pins.push_back({draw.source, leaves, run});
   }
 };
-
-Duration regroup_after(const Film& film) {
-  const auto viewers = static_cast<std::int64_t>(film.viewers.size());
-  return std::min<Duration>(kRegroupAfter + viewers * 5ms, 1s);
-}
 
 std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now) {
   const Film& film = *viewer.film;

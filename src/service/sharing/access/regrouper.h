@@ -57,11 +57,6 @@ class Regrouper {
   std::vector<Seconds> merge_times_;
 };
 
-// How long a change may wait for the title to be regrouped. That takes time in proportion to its
-// viewers, and each change to a large title matters little.
-inline constexpr Duration kRegroupAfter = std::chrono::milliseconds(20);
-Duration regroup_after(const Film& film);
-
 // The film that a request to play lacks, and the phase of its picture if it were granted now.
 std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now);
 

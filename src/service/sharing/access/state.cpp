@@ -1,23 +1,17 @@
 #include "service/sharing/access/state.h"
 
-#include "base/core/random.h"
-
 namespace kvod::sharing {
 namespace {
 
 using namespace std::chrono_literals;
-using Urgency = RegroupAgenda::Urgency;
+using Cause = RegroupAgenda::Cause;
 
 constexpr Duration kOrderAgainAfter = 2s;
 // A box that has only rebooted goes after guests whose film runs out sooner than this.
 constexpr Duration kRebootsYield = 2s;
 
-constexpr Seconds kLongestReview = 30;
 constexpr Seconds kWorthCorrecting = 0.25;
 constexpr double kMostDrift = 0.002;
-
-// A node that is short of time leaves its sharing as it is for this long, or up to three times so.
-constexpr Seconds kSharingWaits = 5;
 
 }  // namespace
 
@@ -33,7 +27,8 @@ AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects&
       starter_(plant_, servers_, feeds_, keeper_, price_, regrouper_, work_),
       requests_(limits_, plant_, starter_, servers_, work_),
       guests_(requests_),
-      agenda_(limits_.id) {}
+      agenda_(limits_),
+      displacer_(plant_, feeds_, starter_, requests_, agenda_) {}
 
 Viewer* AccessPolicy::State::find(ViewerId id) {
   const auto found = viewers_.find(id);
@@ -81,7 +76,7 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
   film.viewers.push_back(&viewer);
   plant_.reservations().arrive(viewer, now);
   work_.count_request(now);
-  tidy_up(film, now);
+  agenda_.note(film, Cause::kStart, now);
 
   Request request{.command = command, .priority = Priority::kNewcomer, .since = now, .turn = now};
   if (is_admitted(standing)) {
@@ -105,7 +100,7 @@ void AccessPolicy::State::control(Time now, Viewer& viewer, const Command& comma
   if (rides_on(now, viewer, command)) return;
   // What it was being sent is of no more use, and it asks again as if its node had failed.
   if (command.ends_outage && viewer.admitted) {
-    displace(viewer, now);
+    displacer_.displace(viewer, now);
     plant_.transport().drop(now, rider_of(viewer.id));
   }
   // A control that its box has brought from another node keeps its place. Later ones have waited
@@ -171,7 +166,7 @@ void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
   const bool has_room = std::ranges::all_of(
       viewer.route, [&](const Ride& ride) { return ride.phase <= viewer.picture + viewer.room(); });
   if (limits_.short_of_time && gain < 0 && has_room) {
-    may_share_better(*viewer.film, now, regroup_after(*viewer.film));
+    agenda_.note(*viewer.film, Cause::kChance, now);
   } else {
     changed(*viewer.film, now);
   }
@@ -180,7 +175,7 @@ void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
 void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
   if (box.hears_groups != viewer.box.hears_groups) {
     // Its rides are filed under whether they can be shared, so it must start again.
-    if (viewer.admitted) displace(viewer, now);
+    if (viewer.admitted) displacer_.displace(viewer, now);
     viewer.box.hears_groups = box.hears_groups;
   }
   if (box.buffer != viewer.box.buffer || box.home != viewer.box.home) {
@@ -220,49 +215,6 @@ void AccessPolicy::State::close(Time now, Viewer& viewer) {
   changed(film, now);
 }
 
-// Takes all of the viewer's leases. It then asks for what it had, as a guest would.
-void AccessPolicy::State::displace(Viewer& viewer, Time now, BlockIndex unsent_from) {
-  const Film& film = *viewer.film;
-  const Mode mode = viewer.mode;
-  starter_.stop(viewer, now);
-  viewer.lacking.insert({unsent_from, film.timeline.blocks()});
-  const FrameIndex frame = film.timeline.extent.clamp(film.timeline.frame_at(viewer.position(now)));
-  const BlockSet in_hand =
-      BlockSet({film.timeline.block_of(frame), film.timeline.blocks()}) - viewer.lacking;
-  Request request{.command = {viewer.command, mode, frame, in_hand},
-                  .priority = Priority::kFailover,
-                  .since = now,
-                  .turn = now,
-                  .plays_on = mode == Mode::kPlay};
-  std::optional<Deferred> deferred;
-  if (viewer.request && request.plays_on && viewer.request->can_wait()) {
-    deferred = {viewer.request->command, viewer.request->turn};
-  } else if (viewer.request) {
-    request.command = viewer.request->command;
-    request.plays_on = viewer.request->plays_on;
-  }
-  requests_.withdraw(viewer);
-  requests_.hold(viewer, std::move(request), now);
-  viewer.deferred = std::move(deferred);
-  changed(*viewer.film, now);
-}
-
-// Their rides have gone on with no film. A stream at the old phase would leave each a hole, which
-// it would have to fetch block by block, or patch on a second lease.
-void AccessPolicy::State::restart_the_stalled(Film& film, Time now) {
-  const BlockSet missed = feeds_.note_breaks(film, now);
-  if (missed.empty()) return;
-  for (Viewer* viewer : film.viewers) {
-    if (!viewer->plays()) continue;
-    viewer->settle(now);
-    const BlockIndex first = missed.first_present(film.block_at(viewer->position(now) - kLead));
-    if (first >= viewer->lacking.hull().from) continue;
-    displace(*viewer, now, first);
-    plant_.transport().drop(now, rider_of(viewer->id));
-  }
-}
-
-// Guests go first, and then those who have a stream to themselves, the newest of each.
 void AccessPolicy::State::set_limits(Time now, const AccessLimits& limits) {
   // What a crowd counts for depends on the number of peers.
   const bool rehoused = limits.peers != limits_.peers;
@@ -275,21 +227,7 @@ void AccessPolicy::State::set_limits(Time now, const AccessLimits& limits) {
     for (auto& [id, viewer] : viewers_) reserve_afresh(viewer);
   }
   plant_.set_limits();
-  const auto fits = [this] { return plant_.budget().free_for(Priority::kFailover) >= Rate{}; };
-  if (fits()) return;
-  std::vector<std::tuple<bool, bool, ViewerId>> order;
-  for (const auto& [id, viewer] : viewers_) {
-    if (!viewer.admitted) continue;
-    const Film& film = *viewer.film;
-    const bool alone = std::ranges::any_of(viewer.route, [&](const Ride& ride) {
-      return film.streams[film.stream_index(ride.phase, viewer)].riders == 1;
-    });
-    order.emplace_back(alone || viewer.mode == Mode::kScan, viewer.box.home.has_value(), id);
-  }
-  std::ranges::sort(order, std::greater{});
-  for (auto next = order.begin(); next != order.end() && !fits(); ++next) {
-    displace(viewers_.at(std::get<ViewerId>(*next)), now);
-  }
+  if (!displacer_.leases_fit()) displacer_.shed_viewers(films(), now);
 }
 
 void AccessPolicy::State::set_hears_groups(Time now, bool hears) {
@@ -319,7 +257,7 @@ void AccessPolicy::State::set_resident(Time now, TitleId title, Track track, boo
     if (resident) {
       if (track == Track::kPlay) servers_.withdraw(*viewer);
     } else if (viewer->admitted && viewer->mode == reads) {
-      displace(*viewer, now);
+      displacer_.displace(*viewer, now);
     }
   }
   changed(*film, now);
@@ -366,8 +304,8 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Granted& grant
   }
   requests_.answered(*film, asked, nullptr, now);
   // Film that is being shed is given up only once its replacement has been granted.
-  if (now < film->shed_until) agenda_.add(*film, now + kRegroupAfter);
-  tidy_up(*film, now);
+  if (now < film->shed_until) agenda_.insist(*film, now + kRegroupAfter);
+  agenda_.note(*film, Cause::kStart, now);
 }
 
 void AccessPolicy::State::on(Time now, ServerId /*server*/, const Denied& denied) {
@@ -387,18 +325,14 @@ void AccessPolicy::State::lose(Film& film, const Feed& feed, Time now) {
 void AccessPolicy::State::on(Time now, ServerId server, const StreamNews& news) {
   Film* film = find(news.title);
   if (film == nullptr || feeds_.is_unicast()) return;
-  // Another node's change matters less than one of this node's own.
-  constexpr int kLater = 6;
-  if (Feeds::note(*film, server, news, now)) {
-    may_share_better(*film, now, kLater * regroup_after(*film));
-  }
+  if (Feeds::note(*film, server, news, now)) agenda_.note(*film, Cause::kNews, now);
 }
 
 void AccessPolicy::State::on(Time now, ServerId /*server*/, const Advice& advice) {
   Viewer* viewer = find(advice.viewer);
   if (viewer == nullptr || !viewer->plays()) return;
   viewer->leads = advice.leads;
-  may_share_better(*viewer->film, now, regroup_after(*viewer->film));
+  agenda_.note(*viewer->film, Cause::kChance, now);
 }
 
 void AccessPolicy::State::on(Time now, ServerId server, const Load& load) {
@@ -408,24 +342,6 @@ void AccessPolicy::State::on(Time now, ServerId server, const Load& load) {
 void AccessPolicy::State::on(Time now, ServerId /*server*/, const Occupancy& peer) {
   plant_.hub().hear(peer, now);
   plant_.keep_room();
-}
-
-void AccessPolicy::State::changed(Film& film, Time now) {
-  agenda_.add(film, now + regroup_after(film));
-}
-
-// Nobody's film depends on this regrouping. Each title has its own delay, so that they do not all
-// fall due together.
-void AccessPolicy::State::may_share_better(Film& film, Time now, Duration within) {
-  if (limits_.short_of_time) {
-    within += to_duration(kSharingWaits * Random(raw(film.id), raw(limits_.id)).between(1, 3));
-  }
-  agenda_.add(film, now + within, Urgency::kCanWait);
-}
-
-// A start leases all that it needs, and often more than it will keep.
-void AccessPolicy::State::tidy_up(Film& film, Time now) {
-  agenda_.add(film, now + regroup_after(film), Urgency::kCanWait);
 }
 
 // A request may be waiting for the very streams that a regrouping would free.
@@ -438,10 +354,8 @@ bool AccessPolicy::State::puts_off_regrouping(Time now) const {
 }
 
 void AccessPolicy::State::regroup(Film& film, Time now) {
-  restart_the_stalled(film, now);
+  displacer_.restart_the_stalled(film, now);
   film.regroup_at = film.regroup_latest = kNever;
-  // Prices drift, so every title is looked at again now and then.
-  const Seconds review_in = std::clamp(price_.stream_worth() / 4, 2.0, kLongestReview);
   const Time next = regrouper_.regroup(film, now);
   // A request whose feed has been given up meanwhile must ask again.
   requests_.reconsider(film, now);
@@ -450,26 +364,8 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
   if (idle) {
     films_.erase(TitleId{film.id});
   } else {
-    agenda_.add(film, std::min(next, servers_.expects_holders(film, now).value_or(kNever)));
-    agenda_.add(film, now + to_duration(review_in), Urgency::kCanWait);
-  }
-}
-
-// Undoes the merges that cost most, and gives up what their titles keep.
-void AccessPolicy::State::shed(Time now) {
-  constexpr Duration kShedFor = 20s;
-  ByteCount excess = memory_.imminent() - price_.limit();
-  if (excess <= ByteCount{}) return;
-  std::vector<Film*> dearest = films();
-  std::ranges::stable_sort(dearest, std::greater{}, &Film::longest_hold);
-  for (Film* film : dearest) {
-    if (excess <= ByteCount{}) break;
-    // One that is shedding already may have nothing more to give.
-    const Seconds freed = std::max(film->longest_hold / 2, kLead);
-    if (now >= film->shed_until) excess -= bytes_in(freed, film->rate);
-    film->most_hold = film->longest_hold / 2;
-    film->shed_until = now + kShedFor;
-    agenda_.add(*film, now);
+    agenda_.insist(film, std::min(next, servers_.expects_holders(film, now).value_or(kNever)));
+    agenda_.review_later(film, price_.stream_worth(), now);
   }
 }
 
@@ -489,7 +385,8 @@ void AccessPolicy::State::begin(Time now) {
   memory_.advance(now);
   price_.steer(now, memory_, viewers_.size(), servers_.spare() / limits_.access_nodes);
   servers_.tell(price_.stream_worth(), limits_.servers);
-  shed(now);
+  const ByteCount excess = memory_.imminent() - price_.limit();
+  if (excess > ByteCount{}) displacer_.shed_film(films(), excess, now);
 }
 
 void AccessPolicy::State::finish(Time now) {
@@ -498,7 +395,7 @@ void AccessPolicy::State::finish(Time now) {
     Viewer* viewer = find(id);
     if (viewer == nullptr) continue;
     if (kind == Kind::kGranted) {
-      tidy_up(*viewer->film, now);
+      agenda_.note(*viewer->film, Cause::kStart, now);
       effects_.granted(now, id, viewer->command);
     } else if (kind == Kind::kCrowdedOut) {
       effects_.crowded_out(now, id);

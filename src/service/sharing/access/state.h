@@ -2,13 +2,12 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "service/sharing/access/displacer.h"
 #include "service/sharing/access/guest_queue.h"
-#include "service/sharing/access/regroup_agenda.h"
 
 namespace kvod::sharing {
 
-// Owns the parts of the policy, passes each event to the title that it concerns, and decides when
-// each title is regrouped.
+// Owns the parts of the policy, and passes each event to the title that it concerns.
 class AccessPolicy::State {
  public:
   State(AccessLimits limits, Streams& streams, AccessEffects& effects);
@@ -47,17 +46,12 @@ class AccessPolicy::State {
   Film* find(TitleId id);
   Film& film_of(const Title& title);
   std::vector<Film*> films();  // in an order that replays
-  void changed(Film& film, Time now);
-  void may_share_better(Film& film, Time now, Duration within);
-  void tidy_up(Film& film, Time now);
+  void changed(Film& film, Time now) { agenda_.note(film, RegroupAgenda::Cause::kChange, now); }
   bool puts_off_regrouping(Time now) const;
   void regroup(Film& film, Time now);
   void lose(Film& film, const Feed& feed, Time now);
   bool rides_on(Time now, Viewer& viewer, const Command& command);
   void reserve_afresh(Viewer& viewer);
-  void displace(Viewer& viewer, Time now, BlockIndex unsent_from = kLastBlock);
-  void restart_the_stalled(Film& film, Time now);
-  void shed(Time now);
 
   AccessLimits limits_;
   AccessEffects& effects_;
@@ -73,6 +67,7 @@ class AccessPolicy::State {
   RequestQueue requests_;
   GuestQueue guests_;
   RegroupAgenda agenda_;
+  Displacer displacer_;
   absl::node_hash_map<TitleId, Film> films_;
   absl::node_hash_map<ViewerId, Viewer> viewers_;
   absl::flat_hash_map<TitleId, std::array<bool, 2>> resident_;
