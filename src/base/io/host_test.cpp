@@ -4,8 +4,10 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <future>
 
-#include "base/io/udp.h"
+#include "base/io/lane_threads.h"
+#include "base/io/test_support.h"
 
 namespace kvod::io {
 namespace {
@@ -48,6 +50,31 @@ struct Counter : wire::Endpoint {
   std::size_t heard = 0;
 };
 
+enum class From : std::uint8_t { kHead, kLane };
+
+// Sends by its own port, or from the thread of a lane.
+struct Node : Counter {
+  Node(Udp& udp, From from)
+      : Counter(udp), lanes(udp.loop(), port, from == From::kLane ? 1 : 0, 0ms) {
+    if (from == From::kLane) lanes.start(0, idle);
+  }
+
+  template <typename Cargo>
+  void send(Address to, const Cargo& cargo) {
+    if (lanes.count() == 0) return port.send(to, cargo);
+    const auto sent = std::make_shared<std::promise<void>>();
+    const std::future<void> done = sent->get_future();
+    lanes.post(0, [&, sent](Time) {
+      lanes.network(0).send(to, cargo);
+      sent->set_value();
+    });
+    done.wait();
+  }
+
+  Idle idle;
+  LaneThreads lanes;
+};
+
 class HostTest : public testing::Test {
  protected:
   // Calls `step` every millisecond until it returns true.
@@ -74,17 +101,24 @@ class HostTest : public testing::Test {
   const wire::Train train = train_of(40);
 };
 
-TEST_F(HostTest, HostsThatHaveVanishedCostTheOthersNothing) {
+class HostSendingTest : public HostTest, public testing::WithParamInterface<From> {};
+
+INSTANTIATE_TEST_SUITE_P(From, HostSendingTest, testing::Values(From::kHead, From::kLane),
+                         [](const auto& test) {
+                           return test.param == From::kHead ? "Head" : "Lane";
+                         });
+
+TEST_P(HostSendingTest, HostsThatHaveVanishedCostTheOthersNothing) {
   if (!is_inside()) return;
   Udp node_udp(loop, {.sends_to_many = true});
   Udp box_udp(loop, {});
-  Counter node(node_udp);
+  Node node(node_udp, GetParam());
   Counter box(box_udp);
   for (std::uint32_t round = 1; round <= 4; ++round) {
     for (std::uint32_t host = 0; host < 120; ++host) {
-      node.port.send({kHere.ip + 256 + host, 7000}, train);
+      node.send({kHere.ip + 256 + host, 7000}, train);
     }
-    node.port.send(box.port.address(), train);
+    node.send(box.port.address(), train);
     ASSERT_TRUE(comes_true([&] { return box.heard == round * train.packets(); }));
   }
   EXPECT_EQ(node_udp.counters().send_drops, 0);
@@ -95,25 +129,25 @@ TEST_F(HostTest, HostsThatHaveVanishedCostTheOthersNothing) {
   EXPECT_TRUE(comes_true([&] { return node.heard == 20; })) << "none goes to a send-only socket";
 }
 
-TEST_F(HostTest, AClosedPortsErrorsCostTheOthersNothing) {
+TEST_P(HostSendingTest, AClosedPortsErrorsCostTheOthersNothing) {
   if (!is_inside()) return;
   Udp udp(loop, {.sends_to_many = true});
-  Counter node(udp);
+  Node node(udp, GetParam());
   Counter box(udp);
   for (std::uint16_t port = 1; port <= 50; ++port) {
-    node.port.send({kHere.ip, port}, Bytes{1});
-    node.port.send(box.port.address(), Bytes{1});
+    node.send({kHere.ip, port}, Bytes{1});
+    node.send(box.port.address(), Bytes{1});
   }
   EXPECT_TRUE(comes_true([&] { return box.heard == 50; }));
   EXPECT_EQ(udp.counters().send_drops, 0);
 }
 
-TEST_F(HostTest, WhatTheKernelDropsOrRefusesIsCountedWithItsReason) {
+TEST_P(HostSendingTest, WhatTheKernelDropsOrRefusesIsCountedWithItsReason) {
   if (!is_inside()) return;
   run("ip neighbor add 10.0.0.2 lladdr 02:00:00:00:00:02 dev near && "
       "tc qdisc add dev near root tbf rate 8kbit burst 2k limit 4k");
   Udp udp(loop, {.sends_to_many = true});
-  Port node(udp, kHere);
+  Node node(udp, GetParam());
   for (int i = 0; i < 100; ++i) node.send({kHere.ip + 1, 7000}, Bytes(1000));
   EXPECT_GT(udp.counters().send_drops, 70);
   EXPECT_EQ(udp.counters().last_send_drop.error, ENOBUFS);
@@ -124,7 +158,7 @@ TEST_F(HostTest, WhatTheKernelDropsOrRefusesIsCountedWithItsReason) {
   EXPECT_EQ(udp.counters().last_send_drop.address, unrouted);
 }
 
-TEST_F(HostTest, MulticastComesBackOnAnInterfaceThatIsMadeAgain) {
+TEST_P(HostSendingTest, MulticastComesBackOnAnInterfaceThatIsMadeAgain) {
   if (!is_inside()) return;
   const UdpOptions named{.join_interface = "near",
                          .send_interface = "near",
@@ -133,14 +167,14 @@ TEST_F(HostTest, MulticastComesBackOnAnInterfaceThatIsMadeAgain) {
                          .sends_to_many = true};
   for (const UdpOptions& options : {UdpOptions(), named}) {
     Udp udp(loop, options);
-    Counter node(udp);
+    Node node(udp, options.sends_to_many ? GetParam() : From::kHead);
     Counter member(udp);
     Counter latecomer(udp);
     const Address later_group{kGroup.ip + 1, kGroup.port};
     const auto hears = [&](Counter& listener, Address group) {
       listener.heard = 0;
       return comes_true([&] {
-        node.port.send(group, train);
+        node.send(group, train);
         return listener.heard > 10 * train.packets();
       });
     };

@@ -10,12 +10,49 @@ constexpr Duration kWayLasts = std::chrono::seconds(1);
 
 }  // namespace
 
-LanePort::LanePort(Loop& loop, Port& port)
+LanePort::LanePort(Loop& loop, Port& port, std::size_t index)
     : loop_(loop),
       udp_(port.state_->udp),
       sockets_(port.state_->lanes, udp_.options),
-      interfaces_(loop, [](Time) {}) {
+      interfaces_(loop, [](Time) {}),
+      receiver_(udp_.options.gro),
+      delayed_(loop, std::bind_front(&LanePort::deliver, this)) {
   ensure(udp_.options.sends_to_many, "a lane has a socket of its own");
+  const Lanes& all = port.state_->lanes;
+  if (udp_.options.box_lanes > 0) boxes_ = {all, &all->at(udp_.options.lanes + index)};
+}
+
+void LanePort::drive(wire::Endpoint& endpoint) {
+  endpoint_ = &endpoint;
+  if (boxes_) watch_.emplace(loop_, boxes_->fd.get(), [this](Time now) { read(now); });
+}
+
+void LanePort::read(Time now) {
+  const std::uint64_t datagrams = receiver_.datagrams();
+  const std::uint64_t overflows = receiver_.overflows();
+  if (receiver_.read(*boxes_, parcels_) == Receiver::Read::kSkipped) endpoint_->overwhelmed(now);
+  udp_.lanes_datagrams += receiver_.datagrams() - datagrams;
+  udp_.lanes_overflows += receiver_.overflows() - overflows;
+  for (const ParcelRef& parcel : parcels_) {
+    for (std::size_t index = 0; index < parcel->count(); ++index) offer(now, parcel, index);
+  }
+  parcels_.clear();
+}
+
+void LanePort::offer(Time now, const ParcelRef& parcel, std::size_t index) {
+  const Time stamp = parcel->arrived().value_or(now);
+  if (inlet_ == nullptr) return deliver(now, {parcel, index, stamp});
+  for (const wire::Arrival& arrival : inlet_->admit(
+           {std::min(stamp, now), parcel->from(), {}, 1, parcel->datagram(index).size()})) {
+    if (arrival.datagrams == 0) continue;
+    const Delivery delivery{parcel, index, std::max(arrival.at, stamp)};
+    arrival.at <= now ? deliver(now, delivery) : delayed_.add(arrival.at, delivery);
+  }
+}
+
+void LanePort::deliver(Time now, const Delivery& delivery) {
+  arrived_ = delivery.arrived;
+  endpoint_->receive(now, delivery.parcel->from(), delivery.parcel->datagram(delivery.index));
 }
 
 void LanePort::send(Address to, wire::Train train) {
@@ -49,9 +86,11 @@ void LanePort::learn(Address group, const relay::Detour& detour) {
   }
 }
 
-void LanePort::send(Address /*to*/, ByteView /*datagram*/) {
-  ensure(false, "a lane sends only film");
+void LanePort::send(Address to, ByteView datagram) {
+  ensure(!to.is_multicast(), "a lane multicasts only film");
+  udp_.sender.send(sockets_, to, datagram);
 }
+
 void LanePort::join(Address /*group*/, Address /*source*/) {
   ensure(false, "a lane joins nothing");
 }

@@ -9,12 +9,13 @@
 namespace kvod::io {
 
 struct LaneThreads::Lane {
-  Lane(Port& own, Duration nap, const Wrap& wrap)
-      : loop(nap), port(loop, own), wrapped(wrap ? wrap(loop, port) : nullptr) {}
+  Lane(Port& own, std::size_t index, Duration nap, const Wrap& wrap)
+      : loop(nap), port(loop, own, index), wrapped(wrap ? wrap(loop, port) : nullptr) {}
 
   // The one timer goes before the thread does, so the loop keeps nothing of the endpoint.
   void run(wire::Endpoint& endpoint) {
     pthread_setname_np(pthread_self(), "kvod-lane");
+    port.drive(endpoint);
     Timer timer(loop, [&endpoint](Time now) { endpoint.advance(now); });
     timer.follow([&endpoint] { return endpoint.deadline(); });
     loop.run();
@@ -28,7 +29,9 @@ struct LaneThreads::Lane {
 
 LaneThreads::LaneThreads(Loop& head, Port& port, std::size_t count, Duration nap, const Wrap& wrap)
     : head_(head) {
-  while (lanes_.size() < count) lanes_.push_back(std::make_unique<Lane>(port, nap, wrap));
+  while (lanes_.size() < count) {
+    lanes_.push_back(std::make_unique<Lane>(port, lanes_.size(), nap, wrap));
+  }
 }
 
 LaneThreads::~LaneThreads() { stop(); }

@@ -8,11 +8,13 @@
 
 namespace kvod::io {
 
+class LanePort;
+
 // A thread, a loop and a socket for each of a node's lanes. The head is the port's own loop.
 class LaneThreads final : public wire::Lanes {
  public:
   // Puts another network in front of a lane's, which it is given with its loop. May be empty.
-  using Wrap = std::function<std::unique_ptr<wire::Network>(Loop&, wire::Network&)>;
+  using Wrap = std::function<std::unique_ptr<wire::Network>(Loop&, LanePort&)>;
 
   LaneThreads(Loop& head, Port& port, std::size_t count, Duration nap, const Wrap& wrap = {});
   ~LaneThreads() override;

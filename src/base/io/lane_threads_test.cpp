@@ -2,17 +2,14 @@
 
 #include <thread>
 
+#include "base/core/random.h"
+#include "base/io/block_pool.h"
 #include "base/io/test_support.h"
+#include "protocol/wire/steering.h"
 #include "service/relay/relay.h"
 
 namespace kvod::io {
 namespace {
-
-struct Idle final : wire::Endpoint {
-  void receive(Time /*now*/, Address /*from*/, ByteView /*datagram*/) override {}
-  void advance(Time /*now*/) override {}
-  Time deadline() const override { return kNever; }
-};
 
 class LaneThreadsTest : public UdpTest {
  protected:
@@ -46,6 +43,70 @@ TEST_F(LaneThreadsTest, EachSendsFromTheNodesAddressToABoxOrAGroup) {
   member.port.join(group(node), node.port.address());
   expect_all_heard(node, group(node), member);
   EXPECT_EQ(node_udp.counters().datagrams_sent, 60);
+}
+
+TEST_F(LaneThreadsTest, ALongTrainOfThePoolGoesUncopied) {
+  const BlockPool pool(1 << 20, false);
+  const wire::BlockRef block = make_block(50'000);
+  Udp node_udp(loop, {.sends_to_many = true, .lends_from = &pool});
+  Listener node(node_udp);
+  Listener box(udp);
+  Idle idle;
+  LaneThreads lanes(loop, node.port, 1, Loop::kShortNap);
+  lanes.start(0, idle);
+  lanes.post(0, [&](Time) { lanes.network(0).send(box.port.address(), wire::Train{block}); });
+  run_until([&] { return box.heard.size() == block->count(); });
+  lanes.stop();
+  EXPECT_EQ(node_udp.counters().datagrams_lent, block->count());
+  EXPECT_TRUE(std::ranges::equal(box.heard.back(), block->datagram(block->count() - 1)));
+}
+
+// Answers each datagram with its lane's index after it.
+struct Repeater final : wire::Endpoint {
+  Repeater(LaneThreads& lanes, std::uint8_t its_lane)
+      : network(lanes.network(its_lane)), lane(its_lane) {}
+  void receive(Time /*now*/, Address from, ByteView datagram) override {
+    Bytes answer(datagram.begin(), datagram.end());
+    answer.push_back(lane);
+    network.send(from, answer);
+  }
+  void advance(Time /*now*/) override {}
+  Time deadline() const override { return kNever; }
+
+  wire::Network& network;
+  std::uint8_t lane;
+};
+
+TEST_F(LaneThreadsTest, TheKernelSteersEachEnvelopeToItsSubscribersLane) {
+  constexpr int kLanes = 3;
+  Udp node_udp(loop, {.lanes = kControlLanes + 1, .box_lanes = kLanes, .sends_to_many = true});
+  Listener node(node_udp);
+  Listener box(udp);
+  std::deque<Repeater> repeaters;
+  LaneThreads lanes(loop, node.port, kLanes, Loop::kShortNap);
+  for (int lane = 0; lane < kLanes; ++lane) lanes.start(lane, repeaters.emplace_back(lanes, lane));
+
+  Random random(1);
+  Bytes envelope(wire::kSubscriberAt + 8);
+  envelope[0] = wire::kVersion;
+  envelope[1] = raw(wire::Kind::kSession);
+  for (std::uint64_t i = 0; i < 60; ++i) {
+    boost::endian::store_big_u64(&envelope[wire::kSubscriberAt],
+                                 i % 2 == 0 ? 3000 * i : random.next());
+    box.port.send(node.port.address(), envelope);
+  }
+  box.port.send(node.port.address(), ByteView(envelope).first(envelope.size() - 1));
+  ++envelope[0];
+  box.port.send(node.port.address(), envelope);
+  run_until([&] { return box.heard.size() == 60 && node.heard.size() == 2; });
+
+  std::array<int, kLanes> counts{};
+  for (const Bytes& answer : box.heard) {
+    EXPECT_EQ(answer.back(), wire::lane_of(answer, kLanes));
+    ++counts.at(answer.back());
+  }
+  EXPECT_GE(std::ranges::min(counts), 10);
+  EXPECT_EQ(node_udp.counters().datagrams_received, 62);
 }
 
 TEST_F(LaneThreadsTest, TheirMulticastGoesByTheRelay) {

@@ -59,7 +59,7 @@ Port::State::State(Udp::State& udp, Address address)
       send_sockets(lanes, udp.options),
       timer(udp.loop, [this](Time now) { wake(now); }),
       arriving_(udp.loop, [this](Time now, const Delivery& delivery) { deliver(now, delivery); }) {
-  for (Socket& socket : *lanes) {
+  for (Socket& socket : std::span(*lanes).first(udp.options.lanes)) {
     if (udp.options.receive_workers > 0 && &socket - lanes->data() >= kControlLanes) {
       loans_.emplace_back(udp.receive_workers, std::shared_ptr<Socket>(lanes, &socket),
                           [this](Time now, const Haul& haul) { offer(now, haul); });

@@ -14,7 +14,7 @@ SendSockets::SendSockets(Lanes lanes, const UdpOptions& options)
     : lanes_(std::move(lanes)), address_(bound_address(lanes_->front().fd)), options_(options) {
   if (!options.sends_to_many) return;
   own_ = open_send_only(address_, options);
-  steer(lanes_->front(), options.lanes);
+  steer(lanes_->front(), options);
 }
 
 int SendSockets::send(std::span<mmsghdr> messages, int flags) {

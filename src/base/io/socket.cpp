@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 
 #include "base/io/interfaces.h"
+#include "protocol/wire/steering.h"
 
 namespace kvod::io {
 namespace {
@@ -51,10 +52,29 @@ void prepare_to_send(const os::Descriptor& fd, const UdpOptions& options) {
   set_option(fd, IPPROTO_IP, IP_MULTICAST_TTL, options.ttl);
 }
 
+// Returns what wire::lane_of does for an envelope, counting from `first`. Anything else goes on.
+std::vector<sock_filter> steer_envelopes(std::uint32_t first, std::uint32_t count) {
+  return {
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, wire::kVersion << 8U | raw(wire::Kind::kSession), 0, 10),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, wire::kSubscriberAt),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, wire::kSubscriberAt + 4),
+      BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0),
+      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, wire::kSteeringFactor),
+      BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 16),
+      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, count),
+      BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, 16),
+      BPF_STMT(BPF_ALU | BPF_ADD | BPF_K, first),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  };
+}
+
 }  // namespace
 
 // Lane 1 for a link message, one of the rest by title for media, else 0.
-void steer(const Socket& first_lane, int lanes) {
+void steer(const Socket& first_lane, const UdpOptions& options) {
+  const int lanes = options.lanes;
   constexpr std::uint32_t kKindAt = 1;
   constexpr std::uint32_t kTitleAt = 12;
   std::vector<sock_filter> code{
@@ -69,6 +89,10 @@ void steer(const Socket& first_lane, int lanes) {
       BPF_STMT(BPF_RET | BPF_A, 0),
   };
   if (lanes == 1) code = {BPF_STMT(BPF_RET | BPF_K, 0)};
+  if (options.box_lanes > 0) {
+    const std::vector<sock_filter> first = steer_envelopes(lanes, options.box_lanes);
+    code.insert(code.begin(), first.begin(), first.end());
+  }
   set_option(first_lane.fd, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
              sock_fprog{static_cast<std::uint16_t>(code.size()), code.data()});
 }
@@ -82,18 +106,19 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options) {
 
   const bool shared = options.lanes > 1 || options.sends_to_many;
   std::vector<Socket> lanes;
-  for (int lane = 0; lane < options.lanes; ++lane) {
+  for (int lane = 0; lane < options.lanes + options.box_lanes; ++lane) {
+    const bool for_boxes = (lane == 0 && options.lanes > 1) || lane >= options.lanes;
     os::Descriptor fd = open_receiver(options);
-    if (options.lanes > 1 && lane < kControlLanes) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+    if (for_boxes || lane == kLinkLane) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     // The first binds before it allows sharing, so that an address in use is still an error.
     if (lane > 0) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
     bind_to(fd, address);
     if (lane == 0 && shared) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
     address = bound_address(fd);
-    lanes.push_back({.fd = std::move(fd), .perishable = lane == 0 && options.lanes > 1});
+    lanes.push_back({.fd = std::move(fd), .perishable = for_boxes});
   }
   prepare_to_send(lanes.front().fd, options);
-  if (options.lanes > 1) steer(lanes.front(), options.lanes);
+  if (options.lanes > 1) steer(lanes.front(), options);
   return lanes;
 }
 

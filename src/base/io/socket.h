@@ -36,11 +36,11 @@ inline Address to_address(const sockaddr_in& address) {
   return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
 }
 
-// `options.lanes` sockets, all bound to `address`.
+// `options.lanes` sockets and then the `box_lanes`, all bound to `address`.
 std::vector<Socket> open_lanes(Address address, const UdpOptions& options);
 // Has the kernel give each datagram to its lane, and none to a socket that only sends. Another
 // socket must already share the address.
-void steer(const Socket& first_lane, int lanes);
+void steer(const Socket& first_lane, const UdpOptions& options);
 // One more on the lanes' address. Its sends fail with ENOBUFS when the interface's queue drops
 // them.
 os::Descriptor open_send_only(Address address, const UdpOptions& options);

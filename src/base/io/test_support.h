@@ -36,6 +36,12 @@ struct Listener : wire::Endpoint {
   std::function<void()> on_receive;
 };
 
+struct Idle final : wire::Endpoint {
+  void receive(Time /*now*/, Address /*from*/, ByteView /*datagram*/) override {}
+  void advance(Time /*now*/) override {}
+  Time deadline() const override { return kNever; }
+};
+
 inline wire::BlockRef make_block(std::uint32_t bytes, std::uint64_t title = 7) {
   auto block = std::make_shared<wire::Block>(wire::BlockName{TitleId{title}}, wire::Shape{bytes});
   for (std::size_t slot = 0; slot < block->count(); ++slot) {

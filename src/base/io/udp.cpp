@@ -202,16 +202,17 @@ void Udp::State::forget(Port::State& port) {
 }
 
 UdpCounters Udp::State::counters() {
-  return {.datagrams_received = receiver.datagrams() + receive_workers.datagrams(),
-          .datagrams_sent = sender.tally().datagrams,
-          .datagrams_lent = sender.tally().lent,
-          .bytes_sent = sender.tally().bytes,
-          .receive_overflows = receiver.overflows() + receive_workers.overflows(),
-          .send_drops = sender.tally().drops.count(),
-          .join_failures = join_failures.count(),
-          .groups = groups_.size(),
-          .last_send_drop = sender.tally().drops.latest(),
-          .last_join_failure = join_failures.latest()};
+  return {
+      .datagrams_received = receiver.datagrams() + receive_workers.datagrams() + lanes_datagrams,
+      .datagrams_sent = sender.tally().datagrams,
+      .datagrams_lent = sender.tally().lent,
+      .bytes_sent = sender.tally().bytes,
+      .receive_overflows = receiver.overflows() + receive_workers.overflows() + lanes_overflows,
+      .send_drops = sender.tally().drops.count(),
+      .join_failures = join_failures.count(),
+      .groups = groups_.size(),
+      .last_send_drop = sender.tally().drops.latest(),
+      .last_join_failure = join_failures.latest()};
 }
 
 std::vector<Address> Udp::State::silent_relays() const {

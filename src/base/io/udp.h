@@ -37,6 +37,9 @@ struct UdpOptions {
   // Sockets that share each port's address: one, or more than kControlLanes. Boxes' messages have a
   // lane, link messages another, and media the rest by title, so that none crowds out another.
   int lanes = 1;
+  // So many more, after those, which LanePorts read. Boxes' envelopes then go to them by
+  // subscriber.
+  int box_lanes = 0;
   // For a node, whose receivers must not suffer for each other. It costs a socket for each thread.
   bool sends_to_many = false;
   // Such a node sends long trains of this pool's blocks without copying them.

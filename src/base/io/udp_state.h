@@ -42,6 +42,9 @@ class Udp::State {
   Receiver receiver;
   ReceiveWorkers receive_workers;
   Sender sender;
+  // What the LanePorts have read, and lost.
+  std::atomic<std::uint64_t> lanes_datagrams = 0;
+  std::atomic<std::uint64_t> lanes_overflows = 0;
   std::optional<Time> delivery_arrived;  // of the one in hand, whose cargo arrived with it
 
  private:

@@ -13,6 +13,7 @@ class Departures {
   // A wait that is shorter than `slack` is skipped, unless that would overtake something.
   void send_at(Time at, Duration slack, Address to, ByteView datagram);
   void send_at(Time at, Duration slack, Address to, wire::Train train);
+  void send_now(Address to, ByteView datagram) { network_.send(to, datagram); }
 
  private:
   struct Held {

@@ -30,7 +30,6 @@ class EmulatedPort : public wire::Network, private wire::Inlet {
   // Of a group that has been left, but still flows.
   virtual void arrive_unwanted(const Offer& /*offer*/) {}
 
-  void send_now(Address to, ByteView datagram) { port_.send(to, datagram); }
   Departures& departures() { return departures_; }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/io/lane_port.h"
+
 namespace kvod::emulator {
 namespace {
 
@@ -25,26 +27,33 @@ NodeLink::NodeLink(io::Loop& loop, io::Port& port, line::Link link,
                    absl::flat_hash_map<Address, lab::Role> nodes)
     : EmulatedPort(loop, port, link.core()), link_(std::move(link)), nodes_(std::move(nodes)) {}
 
-class NodeLink::Lane final : public wire::Network {
+class NodeLink::Lane final : public wire::Network, private wire::Inlet {
  public:
-  Lane(NodeLink& link, io::Loop& loop, wire::Network& lane)
-      : link_(link), lane_(lane), departures_(loop, lane) {}
+  Lane(NodeLink& link, io::Loop& loop, io::LanePort& lane)
+      : link_(link), lane_(lane), departures_(loop, lane) {
+    lane.listen_through(*this);
+  }
 
   void send(Address to, wire::Train train) override {
     link_.pass(departures_, to, std::move(train));
   }
-  void send(Address to, ByteView datagram) override { lane_.send(to, datagram); }
+  void send(Address to, ByteView datagram) override {
+    link_.pass(departures_, to, datagram);
+  }
   void join(Address group, Address source) override { lane_.join(group, source); }
   void leave(Address group) override { lane_.leave(group); }
+  Time arrival(Time now) const override { return lane_.arrival(now); }
   Time departure(Time now) const override { return lane_.departure(now); }
 
  private:
+  wire::Arrivals admit(const Offer& offer) override { return link_.arrive(offer); }
+
   NodeLink& link_;
   wire::Network& lane_;
   Departures departures_;
 };
 
-std::unique_ptr<wire::Network> NodeLink::wrap_lane(io::Loop& loop, wire::Network& lane) {
+std::unique_ptr<wire::Network> NodeLink::wrap_lane(io::Loop& loop, io::LanePort& lane) {
   return std::make_unique<Lane>(*this, loop, lane);
 }
 
@@ -63,7 +72,14 @@ absl::flat_hash_set<std::uint64_t> NodeLink::take_titles() {
   return std::exchange(titles_, {});
 }
 
-void NodeLink::send(Address to, ByteView datagram) {
+void NodeLink::be_deaf_to(absl::flat_hash_set<std::uint32_t> ips) {
+  const std::lock_guard lock(mutex_);
+  deaf_to_ = std::move(ips);
+}
+
+void NodeLink::send(Address to, ByteView datagram) { pass(departures(), to, datagram); }
+
+void NodeLink::pass(Departures& way_out, Address to, ByteView datagram) {
   std::unique_lock lock(mutex_);
   const line::Batch left =
       link_.send(line::Batch::at_once(io::Loop::now(), 1, datagram.size(), false), role_of(to));
@@ -71,8 +87,8 @@ void NodeLink::send(Address to, ByteView datagram) {
   lock.unlock();
   if (left.datagrams == 0) return;
   // What is held leaves as late as this process runs, and a sound link must not seem slow for that.
-  is_narrowed ? departures().send_at(left.from, kShortestHold, to, datagram)
-              : send_now(to, datagram);
+  is_narrowed ? way_out.send_at(left.from, kShortestHold, to, datagram)
+              : way_out.send_now(to, datagram);
 }
 
 void NodeLink::send(Address to, wire::Train train) { pass(departures(), to, std::move(train)); }
@@ -99,8 +115,8 @@ void NodeLink::pass(Departures& way_out, Address to, wire::Train train) {
 }
 
 wire::Arrivals NodeLink::arrive(const Offer& offer) {
-  if (deaf_to_.contains(offer.from.ip)) return {};
   const std::lock_guard lock(mutex_);
+  if (deaf_to_.contains(offer.from.ip)) return {};
   return link_.hear(line::Batch::of(offer), role_of(offer.from).value_or(lab::Role::kBoxes),
                     offer.group.has_value());
 }

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "base/io/lane_threads.h"
 #include "lab/emulator/emulated_port.h"
 #include "lab/line/link.h"
 
@@ -19,13 +20,14 @@ class NodeLink final : public EmulatedPort {
   void send(Address to, ByteView datagram) override;
   void send(Address to, wire::Train train) override;
 
-  // What a lane sends through this passes the same link. It must go before this does.
-  std::unique_ptr<wire::Network> wrap_lane(io::Loop& loop, wire::Network& lane);
+  // What a lane hears, and what it sends through this, passes the same link. It must go before this
+  // does.
+  std::unique_ptr<wire::Network> wrap_lane(io::Loop& loop, io::LanePort& lane);
 
   // As line::Link's.
   void impose(std::size_t id, const line::LinkFault& fault);
   void lift(std::size_t id);
-  void be_deaf_to(absl::flat_hash_set<std::uint32_t> ips) { deaf_to_ = std::move(ips); }
+  void be_deaf_to(absl::flat_hash_set<std::uint32_t> ips);
   // All the film that the node has sent, whether or not the link carried it.
   std::deque<io::Usage> take_usage() { return sent_.take(); }
   // The ids of the titles that a server has sent any of since the last call.
@@ -34,11 +36,12 @@ class NodeLink final : public EmulatedPort {
  private:
   class Lane;
 
+  void pass(Departures& way_out, Address to, ByteView datagram);
   void pass(Departures& way_out, Address to, wire::Train train);
   wire::Arrivals arrive(const Offer& offer) override;
   std::optional<lab::Role> role_of(Address address) const;  // none for a group
 
-  std::mutex mutex_;  // over link_ and titles_
+  std::mutex mutex_;  // over link_, deaf_to_ and titles_
   line::Link link_;
   absl::flat_hash_map<Address, lab::Role> nodes_;
   absl::flat_hash_set<std::uint32_t> deaf_to_;

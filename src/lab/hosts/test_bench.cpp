@@ -89,7 +89,7 @@ class TestBench final : public daemon::Harness {
   }
 
   wire::Network& network() override { return link_; }
-  std::unique_ptr<wire::Network> wrap_lane(io::Loop& loop, wire::Network& lane) override {
+  std::unique_ptr<wire::Network> wrap_lane(io::Loop& loop, io::LanePort& lane) override {
     return link_.wrap_lane(loop, lane);
   }
   media::Shelf& wrap(media::Shelf& shelf) override { return shelf_.emplace(loop_, shelf); }

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/core/error.h"
+#include "protocol/wire/steering.h"
 
 namespace kvod::lab::simulate {
 
@@ -30,11 +31,11 @@ void Port::charge(Host& thread, const Parcel& parcel, std::size_t datagrams) {
                      : cpu->charge_message(now);
 }
 
-void Port::send(Address to, ByteView datagram) {
+void Port::send(Address to, ByteView datagram, Host& thread) {
   ensure(datagram.size() <= wire::kMaxDatagram, "a datagram fits the MTU");
   const auto parcel = std::make_shared<Parcel>(address_);
   parcel->datagram.assign(datagram.begin(), datagram.end());
-  charge(host_, *parcel, 1);
+  charge(thread, *parcel, 1);
   dispatch(to, parcel);
 }
 
@@ -80,18 +81,25 @@ void Port::fan_out(Address group, const Flight& flight) {
   }
 }
 
+Host& Port::reader_of(const Parcel& parcel) {
+  if (role_ != Role::kAccess || host_.threads() == 0) return host_;
+  const std::optional<std::size_t> lane = wire::lane_of(parcel.datagram, host_.threads());
+  return lane ? host_.thread(*lane) : host_;
+}
+
 void Port::carry(Port& receiver, const Flight& flight, bool multicast) {
   for (const auto& [at, datagrams] : receiver.arrive(flight.batch, role_, multicast)) {
     fabric_.scheduler_.at(
         at, [&receiver, parcel = flight.parcel, first = flight.first, arriving = datagrams] {
-          auto read = [&receiver, parcel, first, arriving](Time now) {
-            receiver.charge(receiver.host_, *parcel, std::popcount(arriving));
-            wire::Endpoint& endpoint = receiver.host_.endpoint();
+          Host& reader = receiver.reader_of(*parcel);
+          auto read = [&receiver, &reader, parcel, first, arriving](Time now) {
+            receiver.charge(reader, *parcel, std::popcount(arriving));
+            wire::Endpoint& endpoint = reader.endpoint();
             for (wire::Mask left = arriving; left != 0; left &= left - 1) {
               endpoint.receive(now, parcel->from, (*parcel)[first + std::countr_zero(left)]);
             }
           };
-          receiver.host_.run(std::move(read), parcel->lane());
+          reader.run(std::move(read), parcel->lane());
         });
   }
 }

@@ -42,9 +42,10 @@ class Port : public wire::Network {
   Port(const Port&) = delete;
   Port& operator=(const Port&) = delete;
 
-  void send(Address to, ByteView datagram) override;
+  void send(Address to, ByteView datagram) override { send(to, datagram, host_); }
   void send(Address to, wire::Train train) final { send(to, std::move(train), host_); }
   // From one of the host's threads, whose processor pays.
+  void send(Address to, ByteView datagram, Host& thread);
   virtual void send(Address to, wire::Train train, Host& thread);
   void join(Address group, Address source) override;
   void leave(Address group) override;
@@ -85,6 +86,7 @@ class Port : public wire::Network {
   };
 
   void charge(Host& thread, const Parcel& parcel, std::size_t datagrams);
+  Host& reader_of(const Parcel& parcel);
   void dispatch(Address to, const std::shared_ptr<const Parcel>& parcel);
   void fan_out(Address group, const Flight& flight);
   void carry(Port& receiver, const Flight& flight, bool multicast);

@@ -36,6 +36,8 @@ class Host {
 
   // Another thread of the same process, with a processor like its own. It is paused with this one.
   Host& add_thread();
+  std::size_t threads() const { return threads_.size(); }
+  Host& thread(std::size_t index) { return *std::next(threads_.begin(), std::ptrdiff_t(index)); }
 
   void start(wire::Endpoint& endpoint);
   void stop();

@@ -29,9 +29,10 @@ class Lanes final : public wire::Lanes {
     Lane(Host& its_host, Port& its_port) : host(its_host), port(its_port) {}
 
     void send(Address to, wire::Train train) override { port.send(to, std::move(train), host); }
-    void send(Address to, ByteView datagram) override { port.send(to, datagram); }
+    void send(Address to, ByteView datagram) override { port.send(to, datagram, host); }
     void join(Address group, Address source) override { port.join(group, source); }
     void leave(Address group) override { port.leave(group); }
+    Time arrival(Time now) const override { return host.arrival().value_or(now); }
 
     Host& host;
     Port& port;

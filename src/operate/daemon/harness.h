@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "base/io/udp.h"
+#include "base/io/lane_threads.h"
 #include "film/media/shelf.h"
 #include "operate/daemon/service.h"
 
@@ -17,7 +17,7 @@ class Harness {
 
   virtual wire::Network& network() = 0;
   // The same for a lane, on whose thread it is then used.
-  virtual std::unique_ptr<wire::Network> wrap_lane(io::Loop& loop, wire::Network& lane) = 0;
+  virtual std::unique_ptr<wire::Network> wrap_lane(io::Loop& loop, io::LanePort& lane) = 0;
   virtual media::Shelf& wrap(media::Shelf& shelf) = 0;
 
   // Many times a second.

@@ -53,6 +53,14 @@ std::unique_ptr<io::BlockPool> make_pool(const cluster::Cluster& cluster,
                                          cluster.reserve_buffer);
 }
 
+// The head needs a core too.
+std::size_t count_lanes(const cluster::Cluster& cluster, Role role) {
+  const cluster::Budgets& budgets = cluster.budgets;
+  const Rate budget = from_streams(budgets.kbps_of(role) / budgets.bitrate_kbps);
+  return cluster.lanes.value_or(
+      std::min(transport::lanes_for(budget, budgets.bitrate_kbps), io::count_cores() - 1));
+}
+
 io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node& node,
                            const io::BlockPool* pool) {
   const bool server = node.name.role == Role::kServer;
@@ -68,18 +76,11 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node&
           .receive_workers = receive_workers,
           .join_worker = !server,
           .lanes = receive_workers > 0 ? kAccessLanes : io::kControlLanes + 1,
+          .box_lanes = server ? 0 : static_cast<int>(count_lanes(cluster, Role::kAccess)),
           .sends_to_many = true,
           .lends_from = pool,
           .relays = cluster.relays(),
           .own_ip = node.address.ip};
-}
-
-// The head needs a core too.
-std::size_t count_lanes(const cluster::Cluster& cluster, Role role) {
-  const cluster::Budgets& budgets = cluster.budgets;
-  const Rate budget = from_streams(budgets.kbps_of(role) / budgets.bitrate_kbps);
-  return cluster.lanes.value_or(
-      std::min(transport::lanes_for(budget, budgets.bitrate_kbps), io::count_cores() - 1));
 }
 
 Seconds seconds_of(timeval time) { return time.tv_sec + time.tv_usec / 1e6; }

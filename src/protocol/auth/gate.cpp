@@ -13,15 +13,22 @@ using namespace std::chrono_literals;
 // A peer is forgotten only long after its cookies have stopped opening new ones. So a datagram
 // always meets either the window that has seen it, or a challenge.
 constexpr Duration kCookieLife = 10s;
-constexpr Duration kPeerLife = 60s;
+static_assert(Gate::kPeerLife > 2 * kCookieLife);
 constexpr Duration kSweepEvery = 10s;
-// For a box's next Want, the refusal that answers it, and its last save.
-constexpr Duration kTimeToLeave = 5s;
 
 // Bounds the memory and the search that one subscriber can cause.
 constexpr std::size_t kMaxChannels = 256;
 
 }  // namespace
+
+Gate::Counters& Gate::Counters::operator+=(const Counters& other) {
+  malformed += other.malformed;
+  forged += other.forged;
+  replayed += other.replayed;
+  challenged += other.challenged;
+  crowded += other.crowded;
+  return *this;
+}
 
 Gate::Gate(const Keys& keys, std::uint64_t incarnation, wire::Network& network)
     : keys_(keys),
@@ -37,10 +44,11 @@ std::optional<Gate::Received> Gate::receive(Time now, Address from, ByteView dat
 
   const auto envelope = Envelope::read(datagram);
   if (!envelope || envelope->type != Envelope::Type::kFromBox) return refuse(counters_.malformed);
-  const Caller caller{envelope->claim(), envelope->channel, from};
+  Caller caller{envelope->claim(), envelope->channel, from};
   Peer* peer = find(caller);
   Key key = peer != nullptr ? peer->key : Token::issue(keys_, caller.claim).signature;
   auto message = envelope->open(key, datagram);
+  caller.by_previous_key = peer != nullptr ? peer->caller.by_previous_key : !message;
   if (!message && peer == nullptr && keys_.billing.previous) {
     key = Token::issue(*keys_.billing.previous, caller.claim).signature;
     message = envelope->open(key, datagram);
@@ -64,7 +72,7 @@ std::optional<Gate::Received> Gate::receive(Time now, Address from, ByteView dat
     peer->cookie = envelope->cookie;
   }
   peer->heard = now;
-  return Received{caller, std::move(*message)};
+  return Received{std::move(caller), std::move(*message)};
 }
 
 void Gate::send(const Caller& caller, ByteView message) {
@@ -76,21 +84,10 @@ void Gate::send(const Caller& caller, ByteView message) {
 }
 
 void Gate::drop_previous_billing_key(Time now) {
-  if (!std::exchange(keys_.billing.previous, std::nullopt)) return;
-  for (auto& [subscriber, peers] : peers_) {
-    for (Peer& peer : peers) {
-      peer.withdrawn = peer.key != Token::issue(keys_, peer.caller.claim).signature;
-      if (peer.withdrawn) withdrawn_until_ = next_sweep_ = now + kTimeToLeave;
-    }
-  }
+  if (std::exchange(keys_.billing.previous, std::nullopt)) next_sweep_ = now + kTimeToLeave;
 }
 
-bool Gate::is_withdrawn(const Caller& caller) const {
-  const Peer* peer = withdrawn_until_ == Time{} ? nullptr : find(caller);
-  return peer != nullptr && peer->withdrawn;
-}
-
-const Gate::Peer* Gate::find(const Caller& caller) const {
+Gate::Peer* Gate::find(const Caller& caller) {
   const auto peers = peers_.find(caller.claim.subscriber);
   if (peers == peers_.end()) return nullptr;
   const auto peer = std::ranges::find_if(peers->second, [&](const Peer& known) {
@@ -119,8 +116,10 @@ Cookie Gate::cookie_for(const Caller& caller, Time issued) const {
 void Gate::forget_silent_peers(Time now) {
   next_sweep_ = now + kSweepEvery;
   for (auto& [subscriber, peers] : peers_) {
-    std::erase_if(peers,
-                  [&](const Peer& peer) { return peer.withdrawn || peer.heard < now - kPeerLife; });
+    std::erase_if(peers, [&](const Peer& peer) {
+      const bool is_withdrawn = peer.caller.by_previous_key && !keys_.billing.previous;
+      return is_withdrawn || peer.heard < now - kPeerLife;
+    });
   }
   absl::erase_if(peers_, [](const auto& entry) { return entry.second.empty(); });
 }

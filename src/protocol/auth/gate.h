@@ -15,6 +15,7 @@ struct Caller {
   Claim claim;
   std::uint64_t channel = 0;
   Address address;
+  bool by_previous_key = false;  // of billing
 
   bool operator==(const Caller&) const = default;
 };
@@ -32,7 +33,15 @@ class Gate {
     std::uint64_t replayed = 0;
     std::uint64_t challenged = 0;
     std::uint64_t crowded = 0;  // one subscriber opened too many channels
+
+    Counters& operator+=(const Counters& other);
+    bool operator==(const Counters&) const = default;
   };
+
+  // A silent caller is forgotten after this.
+  static constexpr Duration kPeerLife = std::chrono::seconds(60);
+  // For a box's next Want, the refusal that answers it, and its last save.
+  static constexpr Duration kTimeToLeave = std::chrono::seconds(5);
 
   // `incarnation` must differ between nodes, and between starts of one node.
   Gate(const Keys& keys, std::uint64_t incarnation, wire::Network& network);
@@ -43,10 +52,8 @@ class Gate {
   // At most kMaxMessage bytes. Dropped if the caller has been silent for over a minute.
   void send(const Caller& caller, ByteView message);
 
-  // No new channel is opened with it. Those that are open have a few seconds to take their leave.
+  // No new channel is opened with it. Those that are open have kTimeToLeave.
   void drop_previous_billing_key(Time now);
-  bool is_withdrawn(const Caller& caller) const;
-  bool awaits_leave(Time now) const { return now < withdrawn_until_; }
 
   const Counters& counters() const { return counters_; }
 
@@ -59,11 +66,9 @@ class Gate {
     Time heard;
     ReplayWindow window;
     std::uint64_t sent = 0;
-    bool withdrawn = false;
   };
 
-  const Peer* find(const Caller& caller) const;
-  Peer* find(const Caller& caller) { return const_cast<Peer*>(std::as_const(*this).find(caller)); }
+  Peer* find(const Caller& caller);
   Peer* enroll(Time now, const Caller& caller, const Key& key);
   Cookie cookie_for(const Caller& caller, Time issued) const;
   void forget_silent_peers(Time now);
@@ -73,7 +78,6 @@ class Gate {
   wire::Network* network_;
   absl::flat_hash_map<SubscriberId, std::vector<Peer>> peers_;
   Time next_sweep_{};
-  Time withdrawn_until_{};
   Counters counters_;
 };
 

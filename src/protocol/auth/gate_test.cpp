@@ -73,15 +73,17 @@ TEST_F(GateTest, CarriesMessagesBothWaysAndHidesThem) {
 }
 
 TEST_F(GateTest, TakesATokenOfThePreviousBillingKeyUntilThatIsDropped) {
+  connect(gate);
+  EXPECT_FALSE(caller.by_previous_key);
   rotate(keys.billing);
   Gate both(keys, 2, down);
   connect(both);
   EXPECT_EQ(channel.receive(kNode, node_says(both, kHello)), kHello);
 
-  EXPECT_FALSE(both.is_withdrawn(caller));
+  EXPECT_TRUE(caller.by_previous_key);
   both.drop_previous_billing_key(now);
-  EXPECT_TRUE(both.is_withdrawn(caller));
-  EXPECT_TRUE(both.receive(now += 4s, kBox, box_says(kHello))) << "it may still save its place";
+  EXPECT_TRUE(both.receive(now += 4s, kBox, box_says(kHello)).value().caller.by_previous_key)
+      << "it may still save its place";
   EXPECT_FALSE(both.receive(now += 1s, kBox, box_says(kHello)));
   EXPECT_EQ(both.counters().forged, 1);
 

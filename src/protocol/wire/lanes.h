@@ -17,6 +17,7 @@ class Lanes {
   virtual std::size_t count() const = 0;
   // Sends from the node's address. Only that lane may use it.
   virtual Network& network(std::size_t lane) = 0;
+  // At an access node, the endpoint is given the boxes' envelopes that steering.h assigns to it.
   virtual void start(std::size_t lane, Endpoint& endpoint) = 0;
   // When this returns, no lane is in a call to its endpoint, and none will make another.
   virtual void stop() = 0;

@@ -19,8 +19,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kDrainBeats = 200;
 constexpr Duration kDrainGrace = 3s;  // for the last box to move before the beacon moves it
 
-// The box has asked again since, or is about to. A queue of such requests would never get shorter.
-constexpr Duration kStaleRequest = 250ms;
+// Of those that lanes have read, so that a crowd does not keep film that is due waiting.
+constexpr int kMostMessagesInATurn = 256;
 
 // With a third of its time to spare, it takes so many times a pause to send what fell due in it.
 constexpr int kCatchUpInPauses = 2;
@@ -43,6 +43,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   State(const Config& config, const Directory& directory, wire::Network& network,
         store::SessionStore& store)
       : directory_(directory),
+        network_(network),
         registry_(directory, links_),
         upstream_(links_, policy_, registry_, network, counters_),
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, upstream_,
@@ -53,9 +54,10 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         fetcher_(directory, plant_of(config), buffer_, links_, health_, cpu_, counters_,
                  std::bind_front(&State::fetched, this)),
         supply_(directory, policy_, sender_, buffer_, flash_, fetcher_, counters_),
-        sender_(plant_of(config), directory, network, supply_, *this, counters_, config.lanes),
-        policy_(limits_of(config, directory), sender_, *this),
         boxes_(config, store, network, counters_),
+        sender_(plant_of(config), directory, network, supply_, *this, counters_, config.lanes,
+                &boxes_.doorways()),
+        policy_(limits_of(config, directory), sender_, *this),
         reporter_(config.id, directory, store, boxes_, counters_),
         desk_(config.id, directory, store, reporter_, registry_, boxes_, counters_),
         sessions_(config, directory, boxes_, reporter_, store, registry_, policy_, sender_,
@@ -79,7 +81,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       upstream_.hear_beacon(now, from);
     } else if (!wire::Rejection::may_answer(datagram)) {
       ++counters_["datagram_malformed"];
-    } else if (is_stale(now)) {
+    } else if (is_stale(now, network_.arrival(now))) {
       ++counters_["requests_stale"];
     } else if (const auto received = boxes_.receive(now, from, datagram)) {
       answer(now, received->caller, received->message);
@@ -100,12 +102,14 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   void advance(Time now) {
     wake(now);
     if (now >= beat_at_) beat(now);
+    answer_lanes(now);
     if (links_.awaits_verdict()) return links_.advance(now);
     if (now >= policy_.deadline()) policy_.advance(now);
     registry_.advance(now);
     sessions_.advance(now);
     reporter_.advance(now);
     gauges_.panel().advance(now);
+    boxes_.doorways().hand_over();
     sender_.leave_room(now, static_cast<double>(boxes_.take_bytes_sent()));
     sender_.advance(now);
     fetcher_.advance(now);
@@ -116,7 +120,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     if (links_.awaits_verdict()) return std::min(beat_at_, links_.deadline());
     return std::min({beat_at_, policy_.deadline(), registry_.deadline(), sessions_.deadline(),
                      gauges_.panel().deadline(), sender_.deadline(), fetcher_.deadline(),
-                     links_.deadline()});
+                     links_.deadline(), boxes_.deadline()});
   }
 
   void drain() {
@@ -133,6 +137,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   Status status(Time now) const {
     const transport::Sender::Census census = sender_.census();
+    const Doorway::Tally tally = boxes_.tally();
     Status status{
         .serving = beacon_.serving(),
         .stands_aside = straggler_.stands_aside(now),
@@ -152,7 +157,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         .buffered = buffer_.held(),
         .buffered_peak = buffer_.peak(),
         .sent = sender_.sent(),
-        .feedback_datagrams = feedback_datagrams_,
+        .feedback_datagrams = feedback_datagrams_ + tally.asks_answered,
         .sessions_refused = sessions_.refusals().total(),
         .troubles = joined({gauges_.troubles(), upstream_.troubles(), health_.troubles(now),
                             flash_ ? flash_->troubles(now) : Troubles{},
@@ -160,7 +165,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         .boxes = sessions_.figures(),
         .events = counters_};
     if (flash_) status.flash = flash_->status();
-    const auth::Gate::Counters& gate = boxes_.refusals();
+    const auth::Gate::Counters& gate = tally.refusals;
+    if (gate.forged > 0) status.events["rejected_key"] = gate.forged;
     const transport::ReassemblyCounters& media = fetcher_.reassembly();
     status.events.insert({{"envelope_malformed", gate.malformed},
                           {"envelope_forged", gate.forged},
@@ -235,10 +241,22 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     }
   }
 
-  bool is_stale(Time request_read_at) const {
+  bool is_stale(Time now, Time arrived) const {
     if (links_.awaits_verdict()) return true;
-    return gauges_.pace() != Pace::kPunctual &&
-           request_read_at > boxes_.arrival(request_read_at) + kStaleRequest;
+    return gauges_.pace() != Pace::kPunctual && now > arrived + Doorways::kLongestWait;
+  }
+
+  void answer_lanes(Time now) {
+    for (int taken = 0; taken < kMostMessagesInATurn; ++taken) {
+      const std::optional<Boxes::Received> received = boxes_.take(now);
+      if (!received) break;
+      if (is_stale(now, boxes_.arrival())) {
+        ++counters_["requests_stale"];
+      } else {
+        answer(now, received->caller, received->message);
+      }
+    }
+    if (boxes_.doorways().take_skipped()) overwhelmed();
   }
 
   void beat(Time now) {
@@ -345,6 +363,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   bool draining() const { return drain_batch_ > 0; }
 
   const Directory& directory_;
+  wire::Network& network_;
   transport::Counters counters_;
   transport::CpuMeter cpu_;
   RegistryClient registry_;
@@ -355,9 +374,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   ServerHealth health_;
   Fetcher fetcher_;
   Supply supply_;
+  Boxes boxes_;  // its doorways outlast the sender, which stops their threads
   transport::Sender sender_;
   sharing::AccessPolicy policy_;
-  Boxes boxes_;
   Reporter reporter_;
   Desk desk_;
   Sessions sessions_;

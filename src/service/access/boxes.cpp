@@ -7,6 +7,7 @@ namespace kvod::access {
 namespace {
 
 constexpr std::size_t kMostRejectedCounted = 10'000;  // more than a node has boxes
+constexpr std::size_t kEchoBytes = 20;                // its fields are of fixed width
 
 auth::Keys keys_of(const Config& config) {
   return {.billing = config.token_key, .cluster = config.cluster_key};
@@ -18,7 +19,7 @@ Boxes::Boxes(const Config& config, const store::SessionStore& store, wire::Netwo
              transport::Counters& counters)
     : store_(store),
       network_(network),
-      gate_(keys_of(config), Random(config.seed, raw(config.id)).next(), network),
+      doorways_(keys_of(config), Random(config.seed, raw(config.id)).next(), network, config.lanes),
       signer_(keys_of(config)),
       date_(config.date),
       counters_(counters) {}
@@ -30,24 +31,30 @@ std::optional<Boxes::Received> Boxes::receive(Time now, Address from, ByteView d
   }
   if (datagram[0] != wire::kVersion) {
     if (rejected_[0].size() < kMostRejectedCounted) rejected_[0][from] = datagram[0];
-    reject(from, datagram, wire::Rejection::Cause::kVersion);
+    ++counters_["rejected_version"];
+    network_.send(from, wire::Rejection::of(datagram, wire::Rejection::Cause::kVersion).bytes());
     return std::nullopt;
   }
-  const std::uint64_t forged = gate_.counters().forged;
-  const auto opened = gate_.receive(now, from, datagram);
-  if (gate_.counters().forged > forged) reject(from, datagram, wire::Rejection::Cause::kKey);
-  if (!opened) return std::nullopt;
-  Received received{opened->caller, {}};
-  if (!wire::parse(opened->message, received.message)) {
+  std::optional<Doorway::Opened> opened = doorways_.open(now, from, datagram);
+  return opened ? parse(now, std::move(*opened)) : std::nullopt;
+}
+
+std::optional<Boxes::Received> Boxes::take(Time now) {
+  while (std::optional<Doorway::Opened> opened = doorways_.take(now)) {
+    if (std::optional<Received> received = parse(now, std::move(*opened))) return received;
+  }
+  return std::nullopt;
+}
+
+std::optional<Boxes::Received> Boxes::parse(Time now, Doorway::Opened opened) {
+  arrived_ = opened.arrived;
+  if (opened.caller.by_previous_key) previous_key_heard_at_ = now;
+  Received received{std::move(opened.caller), {}};
+  if (!wire::parse(opened.message, received.message)) {
     ++counters_["box_message_malformed"];
     return std::nullopt;
   }
   return received;
-}
-
-void Boxes::reject(Address from, ByteView datagram, wire::Rejection::Cause cause) {
-  ++counters_[cause == wire::Rejection::Cause::kVersion ? "rejected_version" : "rejected_key"];
-  network_.send(from, wire::Rejection::of(datagram, cause).bytes());
 }
 
 std::map<int, std::size_t> Boxes::count_rejected_versions() const {
@@ -60,13 +67,32 @@ std::map<int, std::size_t> Boxes::count_rejected_versions() const {
 }
 
 void Boxes::send(const auth::Caller& caller, const wire::ToBox& message) {
-  const Bytes bytes = wire::serialize(message);
+  Bytes bytes = wire::serialize(message);
   if (bytes.size() > auth::kMaxMessage) {
     ++counters_["box_answer_too_long"];
     return;
   }
   bytes_sent_ += bytes.size() + auth::kEnvelopeBytes;
-  gate_.send(caller, bytes);
+  doorways_.post(doorways_.lane_of(caller.claim.subscriber),
+                 Doorway::Send{caller, std::move(bytes)});
+}
+
+void Boxes::send_echo(Time now, const auth::Caller& caller, std::uint64_t session) {
+  bytes_sent_ += kEchoBytes + auth::kEnvelopeBytes;
+  doorways_.post(doorways_.lane_of(caller.claim.subscriber),
+                 Doorway::SendEcho{caller, session, now});
+}
+
+void Boxes::drop_previous_billing_key(Time now) {
+  previous_key_dropped_at_ = std::min(previous_key_dropped_at_, now);
+  for (std::size_t lane = 0; lane < doorways_.size(); ++lane) {
+    doorways_.post(lane, Doorway::DropPreviousBillingKey{now});
+  }
+}
+
+bool Boxes::awaits_leave(Time now) const {
+  return previous_key_heard_at_ > previous_key_dropped_at_ - auth::Gate::kPeerLife &&
+         now < previous_key_dropped_at_ + auth::Gate::kTimeToLeave;
 }
 
 store::Date Boxes::date(Time now) const {

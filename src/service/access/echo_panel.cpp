@@ -96,7 +96,8 @@ void EchoPanel::advance(Time now) {
       member.hushed = {};
       for (int each = 0; each < kAfterHush; ++each) ask(now, member);
     }
-    all_asked_by_ = boxes_.departure(now);
+    // A lane with a thread sends its share of them a moment later.
+    all_asked_by_ = boxes_.doorways().has_threads() ? now + kBeforeFilm : boxes_.departure(now);
     return;
   }
   for (std::size_t tries = 0; tries < members_.size(); ++tries) {
@@ -110,10 +111,7 @@ void EchoPanel::ask(Time now, Member& member) {
   const Session* session = sessions_.find(member.viewer);
   if (session == nullptr) return;
   member.owed = std::min(member.owed + 1, kMostOwed);
-  wire::ToBox message;
-  message.mutable_echo()->set_session(session->id);
-  message.mutable_echo()->set_sent_ns(boxes_.departure(now).time_since_epoch().count());
-  boxes_.send(session->caller, message);
+  boxes_.send_echo(now, session->caller, session->id);
 }
 
 bool EchoPanel::awaits_hush() const { return all_asked_at_ < meter_.hushed_until() - kBeforeFilm; }

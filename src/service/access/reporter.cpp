@@ -84,7 +84,7 @@ void Reporter::follow(Time now, Session& session, const wire::Want& want) const 
   session.on_trial_until = std::min(session.on_trial_until, now + kLongestTrial);
   report.screens = session.caller.claim.screens();
   take_figures(report, boxes_.date(now), session.cadence, want.tally(), want.harm());
-  session.meter.hear(now, boxes_.date(boxes_.arrival(now)), want);
+  session.meter.hear(now, boxes_.date(boxes_.arrival()), want);
   report.presence.play = session.meter.play();
   count_sent(report, session.meter.sent(now));
 }
@@ -136,7 +136,7 @@ void Reporter::stand_in(Time now, store::SessionReport report, const Cadence& ca
   const auto [found, is_new] = guests_.try_emplace(report.name);
   Guest& guest = found->second;
   const bool due = is_new || now >= guest.report_at || report.moves > guest.report.moves;
-  guest.meter.hear(now, boxes_.date(boxes_.arrival(now)), want);
+  guest.meter.hear(now, boxes_.date(boxes_.arrival()), want);
   report.presence.play = guest.meter.play();
   guest.report = report;
   guest.heard = now;

@@ -132,7 +132,8 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
 Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want,
                         const Title& title, const AdmissionControl::Accept& accept) {
   const ScreenId screen = caller.claim.screen_id();
-  const ViewerId viewer{++viewers_numbered_};
+  const std::size_t lane = boxes_.doorways().lane_of(screen.first);
+  const ViewerId viewer = number_on(lane);
   Session& session = sessions_[viewer];
   transport::LossRecord losses = losses_of(want.line());
   if (const auto replaced = by_screen_.find(screen); replaced != by_screen_.end()) {
@@ -165,7 +166,19 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.request = {want, true};
   session.standby = standbys_.deal();
   streams_.add(session, losses);
+  boxes_.doorways().post(
+      lane, Doorway::OpenSession{screen, session.id, caller.address, viewer, title.id});
   return session;
+}
+
+// A viewer's number decides which lane sends its film, and that must be the lane that hears its
+// box.
+ViewerId Sessions::number_on(std::size_t lane) {
+  while (true) {
+    const ViewerId next{++viewers_numbered_};
+    if (transport::lane_of(sharing::rider_of(next), boxes_.doorways().size()) != lane) continue;
+    if (next != ViewerId{} && !sessions_.contains(next)) return next;
+  }
 }
 
 void Sessions::step(Time now, Session& session, Event event) {
@@ -198,7 +211,7 @@ void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, sessions_
 
 void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& want) {
   // Its box has asked another since, and this node would soon report it lost.
-  if (now > boxes_.arrival(now) + kLatestCheckIn) return;
+  if (now > boxes_.arrival() + kLatestCheckIn) return;
   const Title* title = directory_.find(TitleId{want.title()});
   if (title == nullptr) return;
   const auto grant = boxes_.signer().verify(want.ticket(), caller.claim.screen_id(), title->id);
@@ -268,7 +281,9 @@ void Sessions::close(Time now, Session& session, Ending ending,
   admission_.remember(now, session, ending);
   streams_.remove(now, session, ending == Ending::kForgotten);
   standbys_.take_back(session.standby);
-  by_screen_.erase(session.caller.claim.screen_id());
+  const ScreenId screen = session.caller.claim.screen_id();
+  boxes_.doorways().post(boxes_.doorways().lane_of(screen.first), Doorway::CloseSession{screen});
+  by_screen_.erase(screen);
   sessions_.erase(ViewerId{session.viewer});
 }
 

@@ -2,10 +2,11 @@
 
 #include <ranges>
 
+#include "service/access/doorway.h"
+
 namespace kvod::access {
 namespace {
 
-constexpr int kMaxHoles = 32;  // in one Fetch
 constexpr BlockIndex kLongestHole = 32;
 constexpr BlockIndex kNextFew = 3;
 constexpr Duration kPatienceWhenLate = std::chrono::seconds(2);

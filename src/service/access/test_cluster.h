@@ -6,9 +6,11 @@
 #include "film/media/seal.h"
 #include "protocol/auth/channel.h"
 #include "protocol/auth/grant.h"
+#include "protocol/transport/send/test_lanes.h"
 #include "protocol/wire/location.h"
 #include "protocol/wire/message.h"
 #include "protocol/wire/session.pb.h"
+#include "protocol/wire/steering.h"
 #include "service/access/access_node.h"
 #include "service/server/server.h"
 
@@ -38,6 +40,7 @@ class Host : public wire::Network {
   void leave(Address group) override { groups.erase(group); }
 
   Time clock() const;
+  wire::Endpoint& reader_of(ByteView datagram) const;
 
   Cluster& cluster;
   Address address;
@@ -140,8 +143,11 @@ class Box final : public Host, wire::Endpoint {
 
 class Cluster : store::SessionStore {
  public:
-  explicit Cluster(double node_streams = 100, bool restarted = false)
-      : node_streams(node_streams), restarted(restarted), node_host(*this, kNodeAddress) {
+  explicit Cluster(double node_streams = 100, bool restarted = false, std::size_t lane_count = 0)
+      : node_streams(node_streams),
+        restarted(restarted),
+        node_host(*this, kNodeAddress),
+        lanes(now, node_host, {lane_count}) {
     directory.put(
         {.id = kFilm, .name = "film", .timeline = kTimeline, .key = {42}, .film_id = "studio/1"});
     directory.access_nodes[AccessId{0}] = {kNodeAddress, kBeaconGroup};
@@ -161,7 +167,8 @@ class Cluster : store::SessionStore {
                         .token_key = keys.billing,
                         .date = [this](Time at) { return to_seconds(at) + clock_error; },
                         .seed = starts++,
-                        .restarted = restarted},
+                        .restarted = restarted,
+                        .lanes = &lanes},
                  directory, node_host, static_cast<store::SessionStore&>(*this));
     node_host.endpoint = &*node;
   }
@@ -169,6 +176,7 @@ class Cluster : store::SessionStore {
   void run(Duration length) {
     for (const Time until = now + length; now < until; now += std::chrono::milliseconds(1)) {
       for (const auto& task : std::exchange(next_tick, {})) task();
+      lanes.advance();
       for (Host* host : hosts) {
         while (!host->stopped && host->endpoint->deadline() <= host->clock()) {
           host->endpoint->advance(host->clock());
@@ -208,6 +216,7 @@ class Cluster : store::SessionStore {
   std::vector<Host*> hosts;
   std::vector<std::function<void()>> next_tick;
   Host node_host;
+  transport::test::TestLanes lanes;
   std::deque<Server> servers;
   std::optional<AccessNode> node;
   std::deque<Box> boxes;
@@ -238,13 +247,19 @@ inline Time Host::clock() const {
   return cluster.now + to_duration(to_seconds(cluster.now) * drift) - slept;
 }
 
+inline wire::Endpoint& Host::reader_of(ByteView datagram) const {
+  if (this != &cluster.node_host || cluster.lanes.count() == 0) return *endpoint;
+  const std::optional<std::size_t> lane = wire::lane_of(datagram, cluster.lanes.count());
+  return lane ? cluster.lanes.endpoint(*lane) : *endpoint;
+}
+
 inline void Host::send(Address to, ByteView datagram) {
   Bytes bytes(datagram.begin(), datagram.end());
   rewrite(bytes);
   cluster.next_tick.emplace_back([this, to, bytes = std::move(bytes)] {
     for (Host* host : cluster.hosts) {
       if (host->stopped || (host->address != to && !host->groups.contains(to))) continue;
-      host->endpoint->receive(host->clock(), address, bytes);
+      host->reader_of(bytes).receive(host->clock(), address, bytes);
     }
   });
 }

@@ -31,6 +31,26 @@ Figures Lane::figures() const {
           .deadline = deadline()};
 }
 
+std::optional<order::Ask> Lane::ask_for_just_sent(ReceiverId box, const wire::BlockName& name,
+                                                  PacketList packets) {
+  const Client* client = find_client(box);
+  if (client == nullptr || !client->receiver.picture) return std::nullopt;
+  for (const Backlog* backlog : client->own.backlogs()) {
+    const Course& course = backlog->course();
+    wire::BlockRef block = course.name_of(name.index) == name ? backlog->find(name.index) : nullptr;
+    if (!block) continue;
+    return order::Ask{
+        .id = box,
+        .name = name,
+        .packets = in_order(std::move(packets)),
+        .shown_at = due_at(course.cadence, *client->receiver.picture, name.index),
+        .weight = {.whole_block = bytes_in(course.cadence.block_length(), course.rate)},
+        .stops = {{backlog->id()}},
+        .block = std::move(block)};
+  }
+  return std::nullopt;
+}
+
 template <typename Message>
 void Lane::pass(Time now, LaneIndex lane, Message order) {
   if (lane == index_) return obey(now, order);

@@ -25,6 +25,12 @@ class Lane {
   void advance(Time now);
   Time deadline() const { return scheduler_.deadline(); }
 
+  // What the head would order for a box that has lost these packets, if the block is on its way to
+  // the box by unicast, or is the last that one of its rides has sent.
+  std::optional<order::Ask> ask_for_just_sent(ReceiverId box, const wire::BlockName& name,
+                                              PacketList packets);
+
+  LaneIndex index() const { return index_; }
   Outbox& outbox() { return outbox_; }
   Figures figures() const;
 

@@ -22,9 +22,16 @@ struct BacklogId {
   bool operator==(const BacklogId&) const = default;
 };
 
-// Riders are numbered in turn, so each lane has as many of any title's.
+// Riders' numbers have nothing to do with their titles, so a hot title spreads over the lanes.
 inline LaneIndex lane_of(sharing::RiderId rider, std::size_t lanes) {
   return static_cast<LaneIndex>((raw(rider) + raw(sharing::node_of(rider))) % lanes);
+}
+
+// Each once, as an ask must list them.
+inline PacketList in_order(PacketList packets) {
+  std::ranges::sort(packets);
+  packets.erase(std::unique(packets.begin(), packets.end()), packets.end());
+  return packets;
 }
 
 // What an ask says of the sender's link, once it is known how much of it is to be answered.

@@ -43,6 +43,7 @@ class PrivateFlow final : public Flow {
 
   // False if nothing will be sent for it. With no `block`, the head is asked for that.
   bool ask(Time now, Requests::Request request, wire::BlockRef block);
+  std::span<Backlog* const> backlogs() const { return backlogs_; }
   Requests& requests() { return requests_; }
 
   void prefetch(int step) const override;

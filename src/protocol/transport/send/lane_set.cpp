@@ -43,11 +43,16 @@ class LaneSet::Worker final : public wire::Endpoint {
     orders.reserve(usual);
   }
 
-  void receive(Time /*now*/, Address /*from*/, ByteView /*datagram*/) override {}
+  void receive(Time now, Address from, ByteView datagram) override {
+    set_.readers_->read(now, lane, from, datagram);
+    has_news_ = true;
+  }
+  void overwhelmed(Time /*now*/) override { set_.readers_->note_skipped(index_); }
   Time deadline() const override { return has_news_ ? Time{} : lane.deadline(); }
 
   void advance(Time now) override {
     has_news_ = false;
+    if (set_.readers_ != nullptr) set_.readers_->end_turn(index_);
     lane.advance(now);
     Outbox& outbox = lane.outbox();
     for (LaneIndex other = 0; other < outbox.orders.size(); ++other) {
@@ -68,8 +73,9 @@ class LaneSet::Worker final : public wire::Endpoint {
   bool has_news_ = false;
 };
 
-LaneSet::LaneSet(const Hop& hop, wire::Network& network, wire::Lanes* threads)
+LaneSet::LaneSet(const Hop& hop, wire::Network& network, wire::Lanes* threads, LaneReaders* readers)
     : threads_(threads != nullptr && threads->count() > 0 ? threads : nullptr),
+      readers_(readers),
       orders_(threads_ != nullptr ? threads_->count() : 1),
       figures_(size()) {
   for (LaneIndex lane = 0; lane < size(); ++lane) {

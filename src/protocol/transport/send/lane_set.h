@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/transport/lane/messages.h"
+#include "protocol/transport/send/lane_readers.h"
 #include "protocol/wire/lanes.h"
 
 namespace kvod::transport {
@@ -15,7 +16,8 @@ std::size_t lanes_for(Rate budget, double bitrate_kbps);
 class LaneSet {
  public:
   // Without `threads`, or with a count of none, the one lane sends by `network`.
-  LaneSet(const Hop& hop, wire::Network& network, wire::Lanes* threads);
+  LaneSet(const Hop& hop, wire::Network& network, wire::Lanes* threads,
+          LaneReaders* readers = nullptr);
   ~LaneSet();
 
   std::size_t size() const { return orders_.size(); }
@@ -53,6 +55,7 @@ class LaneSet {
   void hear(LaneIndex lane, std::vector<Report>& reports, const Figures& figures);
 
   wire::Lanes* threads_;
+  LaneReaders* readers_;  // a server has none
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<std::vector<Order>> orders_;  // by lane
   bool has_orders_ = false;

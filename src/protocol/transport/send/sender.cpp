@@ -7,10 +7,11 @@
 namespace kvod::transport {
 
 Sender::Sender(const Hop& hop, const Directory& directory, wire::Network& network,
-               BlockSource& source, Listener& listener, Counters& counters, wire::Lanes* threads)
+               BlockSource& source, Listener& listener, Counters& counters, wire::Lanes* threads,
+               LaneReaders* readers)
     : hop_(hop),
       directory_(directory),
-      lanes_(hop, network, threads),
+      lanes_(hop, network, threads, readers),
       depot_(source, lanes_, counters),
       surroundings_{hop_, depot_, shares_, listener, GroupPool(hop.groups)},
       shares_(hop_, lanes_, reserve_group()) {}
@@ -123,11 +124,12 @@ bool Sender::gains_slowly(Time now, sharing::RiderId id) const {
 
 bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets,
                     bool second_source) {
-  std::ranges::sort(packets);
-  packets.erase(std::unique(packets.begin(), packets.end()), packets.end());
   Client& client = clients_.at(id);
-  order::Ask ask{
-      id, name, std::move(packets), shown_at(now, client, name), {.second_source = second_source}};
+  order::Ask ask{id,
+                 name,
+                 in_order(std::move(packets)),
+                 shown_at(now, client, name),
+                 {.second_source = second_source}};
   const auto [first, last] = client.seats.equal_range(name.title);
   for (const auto& [rider, stream] : std::ranges::subrange(first, last) | std::views::values) {
     const Course& course = stream->course();

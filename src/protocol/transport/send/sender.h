@@ -24,7 +24,8 @@ class Sender final : public sharing::Streams {
   };
 
   Sender(const Hop& hop, const Directory& directory, wire::Network& network, BlockSource& source,
-         Listener& listener, Counters& counters, wire::Lanes* threads = nullptr);
+         Listener& listener, Counters& counters, wire::Lanes* threads = nullptr,
+         LaneReaders* readers = nullptr);
 
   // A receiver comes before its first ride. Removing it ends them all.
   Receiver& add_receiver(ReceiverId id, Address address, Receiver::Version version,

@@ -32,6 +32,7 @@ class TestLanes final : public wire::Lanes {
   }
   void post_to_head(Task task) override { post(count(), std::move(task)); }
 
+  wire::Endpoint& endpoint(std::size_t lane) { return *endpoints_.at(lane); }
   Time deadline() const {
     Time next = tasks_.next();
     for (const wire::Endpoint* lane : endpoints_) next = std::min(next, lane->deadline());
