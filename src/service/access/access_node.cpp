@@ -202,7 +202,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   const transport::Links& links() const { return links_; }
   Gauges& gauges() { return gauges_; }
   const SynchBuffer& buffer() const { return buffer_; }
-  const Sessions& sessions() const { return sessions_; }
+  const SessionTable& sessions() const { return sessions_.table(); }
   sharing::AccessPolicy& policy() { return policy_; }
 
  private:
@@ -322,14 +322,14 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   void hear_echo(Time now, const auth::Caller& caller, const wire::Echo& echo) {
-    if (const Session* session = sessions_.visit(now, caller, echo.session())) {
+    if (const Session* session = sessions_.table().visit(now, caller, echo.session())) {
       gauges_.panel().hear(now, session->viewer, echo);
     }
   }
 
   void serve(Time now, const auth::Caller& caller, const wire::Fetch& fetch) {
     if (asks_for_repair(fetch)) ++feedback_datagrams_;
-    if (Session* session = sessions_.visit(now, caller, fetch.session())) {
+    if (Session* session = sessions_.table().visit(now, caller, fetch.session())) {
       supply_.serve(now, *session, fetch);
     }
   }
@@ -451,7 +451,7 @@ std::vector<std::pair<TitleId, std::size_t>> AccessNode::top_titles(std::size_t 
 TitleView AccessNode::view_of(TitleId title, Time now) const {
   TitleView view{state_->policy().rings(title, Track::kPlay, now), {}};
   for (const ViewerId viewer : state_->policy().viewers_of(title)) {
-    if (const auto session = state_->view_of(&state_->sessions().at(viewer), now)) {
+    if (const auto session = state_->view_of(state_->sessions().find(viewer), now)) {
       view.sessions.push_back(*session);
     }
   }

@@ -16,7 +16,7 @@ class EchoPanel {
   // Fewer households cannot tell the node's link from their own lines.
   static constexpr std::size_t kQuorum = 4;
 
-  EchoPanel(const Sessions& sessions, transport::Sender& sender, Boxes& boxes,
+  EchoPanel(const SessionTable& sessions, transport::Sender& sender, Boxes& boxes,
             transport::LinkMeter& meter, std::uint64_t seed)
       : sessions_(sessions), sender_(sender), boxes_(boxes), meter_(meter), random_(seed) {
     meter.allow_hushing();
@@ -47,7 +47,7 @@ class EchoPanel {
   bool awaits_hush() const;
   void ask(Time now, Member& member);
 
-  const Sessions& sessions_;
+  const SessionTable& sessions_;
   transport::Sender& sender_;
   Boxes& boxes_;
   transport::LinkMeter& meter_;

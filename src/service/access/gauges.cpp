@@ -44,7 +44,7 @@ Gauges::Gauges(const Config& config, const Directory& directory, const Sessions&
       policy_(policy),
       cpu_(cpu),
       link_(config.streams, EchoPanel::kQuorum, EchoPanel::kMembers),
-      panel_(sessions, sender, boxes, link_, config.seed),
+      panel_(sessions.table(), sender, boxes, link_, config.seed),
       limits_(limits_of(config, directory)) {}
 
 void Gauges::set_budget(Rate streams) {

@@ -1,5 +1,6 @@
 #include "service/access/sessions.h"
 
+#include "service/access/households.h"
 #include "service/access/live_edge.h"
 #include "service/access/rights.h"
 
@@ -23,8 +24,6 @@ constexpr Duration kLeastBetweenNews = 50us;
 constexpr Duration kMostBetweenNews = 250us;
 constexpr Duration kLongDeaf = 10s;  // more than a pause of the node, or a slow join, explains
 constexpr Duration kHouseholdsEvery = 250ms;
-// Long before its end, so that a box which is out of touch for a while still has time in hand.
-constexpr std::chrono::hours kExtendGrantBefore{1};
 
 // A box of 3.0.0 passes over a code that it does not know, and would go on asking.
 void write_refusal(const Refusal& refusal, wire::Status& status) {
@@ -55,11 +54,13 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
       counters_(counters),
       usual_memory_(from_stream_seconds(config.box_buffer)),
       admission_(directory, boxes, registry, store, counters),
+      entitlement_(directory, store, boxes, admission_),
       streams_(policy, sender, config.seed),
-      standbys_(directory, config.id) {}
+      standbys_(directory, config.id),
+      table_(boxes.doorways()) {}
 
 void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting) {
-  Session* session = visit(now, caller, want.session());
+  Session* session = table_.visit(now, caller, want.session());
   const Title* title = directory_.find(session != nullptr ? session->title : TitleId{want.title()});
   if (title == nullptr) {
     ++counters_["title_unknown"];
@@ -99,11 +100,11 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   const auth::Grant claimed = grant_for(want, shown ? &*shown : nullptr, true, boxes_.date(now));
   const store::SessionName name{screen.first, claimed.session, claimed.began};
   const store::Date admitted = shown ? shown->began : store::Date{};
-  if (const auto refusal = refusal_of(now, caller, title.id, name, node_, admitted)) {
+  if (const auto refusal = entitlement_.refusal_of(now, caller, title.id, name, node_, admitted)) {
     return turn_away(caller, want.session(), refusal);
   }
   // A box that comes back has no seat that the store could have taken from it.
-  const Session* live = find(screen);
+  const Session* live = table_.find(screen);
   if (!want.ticket().empty() && gives_way(want, claimed, live)) {
     return turn_away(caller, want.session(), displaced());
   }
@@ -132,22 +133,15 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
 Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& want,
                         const Title& title, const AdmissionControl::Accept& accept) {
   const ScreenId screen = caller.claim.screen_id();
-  const std::size_t lane = boxes_.doorways().lane_of(screen.first);
-  const ViewerId viewer = number_on(lane);
-  Session& session = sessions_[viewer];
   transport::LossRecord losses = losses_of(want.line());
-  if (const auto replaced = by_screen_.find(screen); replaced != by_screen_.end()) {
-    session.controls = replaced->second->controls;
-    if (replaced->second->caller.address.ip == caller.address.ip) {
-      losses = streams_.losses_of(*replaced->second);
-    }
-    close(now, *replaced->second, Ending::kReplaced);
+  transport::TokenBucket controls = Session::allowance();
+  if (Session* replaced = table_.find(screen)) {
+    controls = replaced->controls;
+    if (replaced->caller.address.ip == caller.address.ip) losses = streams_.losses_of(*replaced);
+    close(now, *replaced, Ending::kReplaced);
   }
-  by_screen_[screen] = &session;
-  session.viewer = viewer;
-  session.id = want.session();
-  session.caller = caller;
-  session.title = title.id;
+  Session& session = table_.add(caller, want.session(), title.id);
+  session.controls = controls;
   session.cadence = title.timeline.cadence();
   session.rate = title.rate;
   session.is_live = title.timeline.extent.live_since.has_value();
@@ -166,19 +160,7 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.request = {want, true};
   session.standby = standbys_.deal();
   streams_.add(session, losses);
-  boxes_.doorways().post(
-      lane, Doorway::OpenSession{screen, session.id, caller.address, viewer, title.id});
   return session;
-}
-
-// A viewer's number decides which lane sends its film, and that must be the lane that hears its
-// box.
-ViewerId Sessions::number_on(std::size_t lane) {
-  while (true) {
-    const ViewerId next{++viewers_numbered_};
-    if (transport::lane_of(sharing::rider_of(next), boxes_.doorways().size()) != lane) continue;
-    if (next != ViewerId{} && !sessions_.contains(next)) return next;
-  }
 }
 
 void Sessions::step(Time now, Session& session, Event event) {
@@ -190,7 +172,7 @@ void Sessions::step(Time now, Session& session, Event event) {
 }
 
 void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
-  Session& session = sessions_.at(viewer);
+  Session& session = table_.at(viewer);
   const bool first = std::exchange(session.granted, command) == 0;
   session.meter.feed(now, session.mode);
   // The node that the box has left may send to it for a while yet, unless that node is dead.
@@ -202,12 +184,12 @@ void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
 }
 
 void Sessions::refused(Time now, ViewerId viewer, std::string_view reason) {
-  Session& session = sessions_.at(viewer);
+  Session& session = table_.at(viewer);
   session.refusal = {wire::NO_ROOM, std::string(reason)};
   step(now, session, Event::kRefused);
 }
 
-void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, sessions_.at(viewer)); }
+void Sessions::regrouped(Time now, ViewerId viewer) { report_soon(now, table_.at(viewer)); }
 
 void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& want) {
   // Its box has asked another since, and this node would soon report it lost.
@@ -219,7 +201,8 @@ void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& 
   const store::SessionReport report = reporter_.begin(caller.claim, *title, *grant);
   wire::ToBox answer;
   answer.mutable_checked_in()->set_session(want.session());
-  if (const auto refusal = refusal_of(now, caller, title->id, report.name, {}, report.name.began)) {
+  if (const auto refusal =
+          entitlement_.refusal_of(now, caller, title->id, report.name, {}, report.name.began)) {
     write_refusal(*refusal, *answer.mutable_checked_in());
   } else {
     if (store_.stop_list().stale) return;
@@ -229,14 +212,14 @@ void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& 
 }
 
 void Sessions::leave(Time now, const auth::Caller& caller, const wire::Leave& leave) {
-  Session* session = visit(now, caller, leave.session());
+  Session* session = table_.visit(now, caller, leave.session());
   if (session == nullptr) return;
-  if (leave.fled() && session->admitted()) probation_.note_flight(now, sessions_.size());
+  if (leave.fled() && session->admitted()) probation_.note_flight(now, table_.size());
   close(now, *session, Ending::kLeft);
 }
 
 bool Sessions::send_away(Time now, std::size_t count) {
-  for (auto& [viewer, session] : sessions_) {
+  for (Session& session : table_.all()) {
     if (session.sent_away) continue;
     if (count-- == 0) return true;
     session.sent_away = true;
@@ -246,11 +229,11 @@ bool Sessions::send_away(Time now, std::size_t count) {
 }
 
 void Sessions::call_back() {
-  for (auto& [viewer, session] : sessions_) session.sent_away = false;
+  for (Session& session : table_.all()) session.sent_away = false;
 }
 
 void Sessions::report_shunned(Time now) {
-  for (auto& [viewer, session] : sessions_) {
+  for (Session& session : table_.all()) {
     if (is_shunned(session)) report_soon(now, session);
   }
 }
@@ -268,11 +251,11 @@ bool Sessions::waits_in_vain(const Session& session) const {
 }
 
 void Sessions::forget_all(Time now) {
-  while (!sessions_.empty()) close(now, sessions_.begin()->second, Ending::kForgotten);
+  while (table_.size() > 0) close(now, table_.all().front(), Ending::kForgotten);
 }
 
 void Sessions::forgive(Duration pause) {
-  for (auto& [viewer, session] : sessions_) session.heard += pause;
+  for (Session& session : table_.all()) session.heard += pause;
 }
 
 void Sessions::close(Time now, Session& session, Ending ending,
@@ -281,10 +264,7 @@ void Sessions::close(Time now, Session& session, Ending ending,
   admission_.remember(now, session, ending);
   streams_.remove(now, session, ending == Ending::kForgotten);
   standbys_.take_back(session.standby);
-  const ScreenId screen = session.caller.claim.screen_id();
-  boxes_.doorways().post(boxes_.doorways().lane_of(screen.first), Doorway::CloseSession{screen});
-  by_screen_.erase(screen);
-  sessions_.erase(ViewerId{session.viewer});
+  table_.remove(session);
 }
 
 // What is new in a Want becomes the session's request. That waits for the box's allowance.
@@ -348,31 +328,23 @@ void Sessions::advance(Time now) {
 void Sessions::follow_store(Time now) {
   const store::StopList& list = store_.stop_list();
   if (std::exchange(stores_found_, list.stores_found) != list.stores_found) {
-    for (const auto& [viewer, session] : sessions_) reporter_.report_afresh(now, session);
+    for (const Session& session : table_.all()) reporter_.report_afresh(now, session);
   }
   // Until a box hears that this node is out of touch, it asks no peer for blocks.
   if (std::exchange(out_of_touch_, list.stale) == list.stale) return;
   Time turn = now;
-  const Duration between = std::clamp(kNewsSpreadOver / (std::ssize(sessions_) + 1),
-                                      kLeastBetweenNews, kMostBetweenNews);
-  for (auto& [viewer, session] : sessions_) report_soon(turn += between, session);
+  const Duration between =
+      std::clamp(kNewsSpreadOver / (std::ssize(table_) + 1), kLeastBetweenNews, kMostBetweenNews);
+  for (Session& session : table_.all()) report_soon(turn += between, session);
 }
 
 // A box answers a Status that it has not asked for, so a roll call need not wait for a keep-alive.
 void Sessions::follow_households(Time now) {
   households_at_ = now + kHouseholdsEvery;
-  const store::Date date = boxes_.date(now);
-  for (const auto& [subscriber, household] : store_.stop_list().households) {
-    const bool is_calling = household.roll_call > date - store::Household::kRollCallLasts;
-    for (const store::Household::Seat& seat : household.seats) {
-      if (!seat.is_stopped() && !is_calling) continue;
-      const auto found = by_screen_.find(ScreenId(subscriber, seat.screen));
-      if (found == by_screen_.end() || !seat.is_of(found->second->report.name, node_)) continue;
-      Session& session = *found->second;
-      const std::optional<store::Play>& play = session.meter.play();
-      if (is_calling && (!play || play->until < household.roll_call)) report_soon(now, session);
-      agenda_.put_no_later(session, now);
-    }
+  for (const auto [session, owes_proof] :
+       list_summoned(store_.stop_list(), table_, node_, boxes_.date(now))) {
+    if (owes_proof) report_soon(now, *session);
+    agenda_.put_no_later(*session, now);
   }
 }
 
@@ -380,62 +352,28 @@ void Sessions::tidy(Time now) {
   tidy_at_ = now + kTidyEvery;
   admission_.tidy(now);
   if (!standbys_.refresh()) return;
-  for (auto& [viewer, session] : sessions_) session.standby = standbys_.deal();
+  for (Session& session : table_.all()) session.standby = standbys_.deal();
 }
 
 void Sessions::take_answers(Time now) {
   const auto [registrations, refusals] = admission_.take_answers(now);
   for (const auto& [viewer, heard] : registrations) {
-    Session* session = find(viewer);
+    Session* session = table_.find(viewer);
     if (session == nullptr || session->stage == Stage::kAdmitted) continue;
     if (!heard) ++counters_["admissions_unwitnessed"];
     if (!heard) session->refusal = {wire::NO_ROOM, "no server can start this title now"};
     step(now, *session, heard ? Event::kRegistered : Event::kUnheard);
   }
   for (const auto& [caller, id, title, refusal, recalled] : refusals) {
-    const Session* live = find(caller.claim.screen_id());
+    const Session* live = table_.find(caller.claim.screen_id());
     if (live != nullptr && live->id == id) continue;
     refusals_.add(now, title, refusal.text);
     turn_away(caller, id, refusal);
   }
 }
 
-std::optional<Refusal> Sessions::refusal_of(Time now, const auth::Caller& caller, TitleId id,
-                                            const store::SessionName& session,
-                                            std::optional<AccessId> node,
-                                            store::Date admitted) const {
-  if (boxes_.is_withdrawn(caller)) {
-    return Refusal{wire::KEY_WITHDRAWN, "the token's billing key has been withdrawn"};
-  }
-  const store::StopList& list = store_.stop_list();
-  if (auto refusal = check_session(session, node, list)) return refusal;
-  const Title* title = directory_.find(id);
-  if (title == nullptr) return check_purged(directory_, id);
-  // The node that admitted it may have heard of an unblock or a label that this one has not.
-  if (list.stale && admitted > list.known_at(session.subscriber, now, boxes_.date(now))) {
-    return std::nullopt;
-  }
-  return check_rights(caller.claim, *title, directory_, list);
-}
-
-// Returns why the session must stop, once its grant has run out.
-std::optional<Refusal> Sessions::extend_grant(Time now, Session& session) {
-  const store::Date date = boxes_.date(now);
-  if (date < session.grant.ends - kExtendGrantBefore) return std::nullopt;
-  const auth::Claim& claim = session.caller.claim;
-  const Title* title = directory_.find(session.title);
-  if (title == nullptr || admission_.check_newcomer(now, claim, *title)) {
-    return date < session.grant.ends ? std::nullopt : std::optional(grant_expired());
-  }
-  session.grant.ends = date + auth::Grant::kLasts;
-  session.signed_grant = boxes_.signer().sign(session.grant, claim.screen_id());
-  return std::nullopt;
-}
-
 bool Sessions::stop_if_forbidden(Time now, Session& session) {
-  const store::SessionName& name = session.report.name;
-  auto refusal = refusal_of(now, session.caller, session.title, name, node_, name.began);
-  if (!refusal) refusal = extend_grant(now, session);
+  const std::optional<Refusal> refusal = entitlement_.review(now, session, node_);
   if (!refusal) return false;
   ++counters_["sessions_stopped"];
   turn_away(session.caller, session.id, refusal);
@@ -514,62 +452,10 @@ void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id,
   boxes_.send(caller, message);
 }
 
-Session* Sessions::visit(Time now, const auth::Caller& caller, std::uint64_t id) {
-  const auto found = by_screen_.find(caller.claim.screen_id());
-  if (found == by_screen_.end()) return nullptr;
-  Session& session = *found->second;
-  if (session.id != id || session.caller.address != caller.address) return nullptr;
-  session.caller = caller;
-  session.heard = now;
-  return &session;
-}
-
-std::vector<const Session*> Sessions::all_of(SubscriberId subscriber) const {
-  std::vector<const Session*> found;
-  for (int screen = 0; screen <= UINT8_MAX; ++screen) {
-    if (const Session* session = find(ScreenId(subscriber, screen))) found.push_back(session);
-  }
-  return found;
-}
-
-const Session* Sessions::find(ScreenId screen) const {
-  const auto found = by_screen_.find(screen);
-  return found == by_screen_.end() ? nullptr : found->second;
-}
-
-Session* Sessions::find(ViewerId viewer) {
-  return const_cast<Session*>(std::as_const(*this).find(viewer));
-}
-
-const Session* Sessions::find(ViewerId viewer) const {
-  const auto found = sessions_.find(viewer);
-  return found == sessions_.end() ? nullptr : &found->second;
-}
-
-const Session* Sessions::draw(Random& random) const {
-  if (sessions_.empty()) return nullptr;
-  const std::uint32_t first = raw(sessions_.begin()->first);
-  const std::uint64_t span = raw(sessions_.rbegin()->first) - first;
-  return &sessions_.lower_bound(static_cast<ViewerId>(first + random.below(span + 1)))->second;
-}
-
-std::map<TitleId, std::size_t> Sessions::count_by_title() const {
-  std::map<TitleId, std::size_t> counts;
-  for (const auto& [viewer, session] : sessions_) ++counts[session.title];
-  return counts;
-}
-
-std::vector<ScreenId> Sessions::screens() const {
-  std::vector<ScreenId> screens;
-  screens.reserve(by_screen_.size());
-  for (const auto& [screen, session] : by_screen_) screens.push_back(screen);
-  return screens;
-}
-
 BoxFigures Sessions::figures() const {
   BoxFigures figures{.harm = harm_, .by_version = boxes_.count_rejected_versions()};
-  figures.by_version[wire::kVersion] = sessions_.size();
-  for (const auto& [viewer, session] : sessions_) {
+  figures.by_version[wire::kVersion] = table_.size();
+  for (const Session& session : table_.all()) {
     if (session.traits.home) ++figures.guests;
     if (session.dark_from <= session.heard) ++figures.without_picture;
     if (!session.traits.hears_multicast) ++figures.without_multicast;

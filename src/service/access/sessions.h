@@ -1,16 +1,14 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include <map>
-
 #include "service/access/admission_control.h"
+#include "service/access/entitlement.h"
 #include "service/access/hub.h"
 #include "service/access/pace.h"
 #include "service/access/probation.h"
 #include "service/access/refusal_log.h"
 #include "service/access/reporter.h"
 #include "service/access/session_streams.h"
+#include "service/access/session_table.h"
 
 namespace kvod::access {
 
@@ -27,8 +25,6 @@ class Sessions {
   // From a box whose own node is out of touch with the store.
   void check_in(Time now, const auth::Caller& caller, const wire::Want& want);
   void leave(Time now, const auth::Caller& caller, const wire::Leave& leave);
-  // The caller's session, if it has that id. It counts as a sign of life.
-  Session* visit(Time now, const auth::Caller& caller, std::uint64_t id);
 
   // From policy and the sender, which they do not re-enter.
   void granted(Time now, ViewerId viewer, std::uint32_t command);
@@ -61,15 +57,9 @@ class Sessions {
   // It takes no newcomer, but boxes may still come home.
   void set_shortage(Shortage shortage) { shortage_ = shortage; }
 
-  const Session* find(ScreenId screen) const;
-  const Session* find(ViewerId viewer) const;
-  std::vector<const Session*> all_of(SubscriberId subscriber) const;
-  // Any one, or null if there is none.
-  const Session* draw(Random& random) const;
-  const Session& at(ViewerId viewer) const { return sessions_.at(viewer); }
-  std::map<TitleId, std::size_t> count_by_title() const;
-  std::vector<ScreenId> screens() const;
-  std::size_t size() const { return sessions_.size(); }
+  SessionTable& table() { return table_; }
+  const SessionTable& table() const { return table_; }
+  std::size_t size() const { return table_.size(); }
   const RefusalLog& refusals() const { return refusals_; }
   BoxFigures figures() const;
 
@@ -84,10 +74,6 @@ class Sessions {
   void step(Time now, Session& session, Event event);
   void close(Time now, Session& session, Ending ending,
              std::optional<wire::RefusalCode> stopped_by = {});
-  std::optional<Refusal> refusal_of(Time now, const auth::Caller& caller, TitleId id,
-                                    const store::SessionName& session, std::optional<AccessId> node,
-                                    store::Date admitted) const;
-  std::optional<Refusal> extend_grant(Time now, Session& session);
   bool stop_if_forbidden(Time now, Session& session);
 
   void follow(Time now, Session& session, const wire::Want& want);
@@ -104,7 +90,6 @@ class Sessions {
   void report_soon(Time now, Session& session);
   void send_status(Time now, Session& session);
   void turn_away(const auth::Caller& caller, std::uint64_t id, const std::optional<Refusal>& why);
-  Session* find(ViewerId viewer);
 
   AccessId node_;
   const Directory& directory_;
@@ -114,14 +99,13 @@ class Sessions {
   transport::Counters& counters_;
   ByteCount usual_memory_;
   AdmissionControl admission_;
+  Entitlement entitlement_;
   SessionStreams streams_;
   Standbys standbys_;
   Probation probation_;
 
   transport::Agenda<Session> agenda_;
-  std::map<ViewerId, Session> sessions_;
-  absl::flat_hash_map<ScreenId, Session*> by_screen_;
-  std::uint32_t viewers_numbered_ = 0;
+  SessionTable table_;
   RefusalLog refusals_;
   Harm harm_;
   Pace pace_ = Pace::kPunctual;
