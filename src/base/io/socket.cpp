@@ -90,8 +90,8 @@ void steer(const Socket& first_lane, const UdpOptions& options) {
   };
   if (lanes == 1) code = {BPF_STMT(BPF_RET | BPF_K, 0)};
   if (options.box_lanes > 0) {
-    const std::vector<sock_filter> first = steer_envelopes(lanes, options.box_lanes);
-    code.insert(code.begin(), first.begin(), first.end());
+    const auto rest = std::exchange(code, steer_envelopes(lanes, options.box_lanes));
+    std::ranges::copy(rest, std::back_inserter(code));
   }
   set_option(first_lane.fd, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
              sock_fprog{static_cast<std::uint16_t>(code.size()), code.data()});

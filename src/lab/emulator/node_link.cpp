@@ -37,9 +37,7 @@ class NodeLink::Lane final : public wire::Network, private wire::Inlet {
   void send(Address to, wire::Train train) override {
     link_.pass(departures_, to, std::move(train));
   }
-  void send(Address to, ByteView datagram) override {
-    link_.pass(departures_, to, datagram);
-  }
+  void send(Address to, ByteView datagram) override { link_.pass(departures_, to, datagram); }
   void join(Address group, Address source) override { lane_.join(group, source); }
   void leave(Address group) override { lane_.leave(group); }
   Time arrival(Time now) const override { return lane_.arrival(now); }

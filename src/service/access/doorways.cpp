@@ -32,8 +32,9 @@ std::optional<Doorway::Opened> Doorways::take(Time now) {
   for (; !waiting_.empty() && waiting_.front().since < now - kLongestWait; waiting_.pop_front()) {
     has_skipped_ = true;
   }
-  if (waiting_.empty()) return std::nullopt;
-  Doorway::Opened first = std::move(waiting_.front().opened);
+  std::optional<Doorway::Opened> first;
+  if (waiting_.empty()) return first;
+  first = std::move(waiting_.front().opened);
   waiting_.pop_front();
   return first;
 }
