@@ -6,13 +6,42 @@
 #include "protocol/transport/parity.h"
 
 namespace kvod::transport {
+namespace {
+
+// Bit 0, and those that are a multiple of `step` from it.
+wire::Mask every(std::size_t step) {
+  wire::Mask bits = 1;
+  for (; step < 64; step *= 2) bits |= bits << step;
+  return bits;
+}
+
+wire::Mask lowest(wire::Mask bits, int most) {
+  for (int surplus = std::popcount(bits) - most; surplus > 0; --surplus) {
+    bits ^= std::bit_floor(bits);
+  }
+  return bits;
+}
+
+// These two need a word to spare after that of `first`.
+wire::Mask bits_from(std::span<const std::uint64_t> words, std::size_t first) {
+  const std::size_t shift = first % 64;
+  return words[first / 64] >> shift | (shift > 0 ? words[first / 64 + 1] << (64 - shift) : 0);
+}
+
+void set_bits(std::span<std::uint64_t> words, std::size_t first, wire::Mask bits) {
+  const std::size_t shift = first % 64;
+  words[first / 64] |= bits << shift;
+  if (shift > 0) words[first / 64 + 1] |= bits >> (64 - shift);
+}
+
+}  // namespace
 
 PartialBlock::PartialBlock(std::shared_ptr<wire::Block> block)
     : block_(std::move(block)),
       packets_(shape().packets()),
       lacking_(packets_),
       lost_(packets_),
-      seen_((packets_ + max_parity(shape()) + 63) / 64) {
+      seen_((packets_ + max_parity(shape()) ) / 64 + 2) {
   const std::size_t groups = parity_groups(shape());
   for (std::size_t group = 0; group < groups; ++group) {
     group_lacking_.push_back(static_cast<std::uint8_t>((packets_ - group + groups - 1) / groups));
@@ -20,26 +49,24 @@ PartialBlock::PartialBlock(std::shared_ptr<wire::Block> block)
 }
 
 wire::Mask PartialBlock::add(const wire::Packets& packets) {
+  const std::size_t first = packets.first.index;
   const std::size_t groups = group_lacking_.size();
-  std::size_t group = packets.first.index % groups;
+  const wire::Mask fresh = packets.mask & ~bits_from(seen_, first);
+  const wire::Mask one_group = every(groups);
   wire::Mask added = 0;
-  for (std::size_t slot = 0, slots = std::bit_width(packets.mask); slot < slots; ++slot) {
-    const wire::Mask bit = wire::Mask{1} << slot;
-    if ((packets.mask & bit) != 0 && count(packets.first.index + slot, group)) added |= bit;
-    if (++group == groups) group = 0;
+  for (std::size_t slot = 0; slot < std::min<std::size_t>(groups, std::bit_width(fresh)); ++slot) {
+    std::uint8_t& lacking = group_lacking_[(first + slot) % groups];
+    const wire::Mask taken = lowest(fresh & one_group << slot, lacking);
+    lacking -= std::popcount(taken);
+    added |= taken;
+  }
+  set_bits(seen_, first, added);
+  lacking_ -= std::popcount(added);
+  if (first < packets_) {
+    lost_ -= std::popcount(added & wire::all_of(std::min(packets_ - first, wire::kMaxBatch)));
   }
   if (!is_hollow()) store(packets, added);
   return added;
-}
-
-// False if the packet adds nothing.
-bool PartialBlock::count(std::size_t index, std::size_t group) {
-  if (has(index) || group_lacking_[group] == 0) return false;
-  seen_[index / 64] |= std::uint64_t{1} << index % 64;
-  --group_lacking_[group];
-  --lacking_;
-  if (index < packets_) --lost_;
-  return true;
 }
 
 // Neighbors go in one copy, with their headers, which is faster into memory that is in no cache.

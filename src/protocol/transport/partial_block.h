@@ -42,7 +42,6 @@ class PartialBlock {
 
   bool is_hollow() const { return block_->count() == 0; }
   bool has(std::size_t index) const { return (seen_[index / 64] >> index % 64 & 1) != 0; }
-  bool count(std::size_t index, std::size_t group);
   void store(const wire::Packets& packets, wire::Mask added);
 
   std::shared_ptr<wire::Block> block_;
