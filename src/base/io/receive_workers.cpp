@@ -13,6 +13,8 @@ namespace {
 // must be sent again, which makes a late node later.
 constexpr std::size_t kMostBytesWaitingEach = std::size_t{256} << 20;
 constexpr int kMostReads = 64;  // of one socket, before the others have their turn
+// It saves a seventh of the reading. A stock kernel's socket holds one block, and cannot wait.
+constexpr Duration kLongNap = std::chrono::milliseconds(4);
 
 }  // namespace
 
@@ -42,7 +44,7 @@ class ReceiveWorkers::Worker {
     Reader(Worker& worker, std::uint64_t loan, std::shared_ptr<Socket> lent)
         : loan(loan),
           socket(std::move(lent)),
-          gatherer(worker.sources_, worker.hauls_),
+          gatherer(worker.sources_, worker.caught_.hauls),
           watch(worker.loop_, socket->fd.get(), [&](Time now) { worker.read(now, *this); }),
           quiet(worker.loop_, [&](Time now) { worker.read(now, *this); }) {}
 
@@ -59,7 +61,8 @@ class ReceiveWorkers::Worker {
     while (reads < kMostReads && read_train(now, reader)) ++reads;
     if (reads < kMostReads) reader.gatherer.finish_quiet(now);
     reader.quiet.set(reader.gatherer.deadline());
-    if (!hauls_.empty()) home_.hand_over(reader.loan, hauls_);
+    caught_.loans.resize(caught_.hauls.size(), reader.loan);
+    if (!caught_.hauls.empty()) end_of_turn_.set(Time{});
   }
 
   bool read_train(Time now, Reader& reader) {
@@ -76,10 +79,11 @@ class ReceiveWorkers::Worker {
   }
 
   ReceiveWorkers& home_;
-  Loop loop_;
+  Loop loop_{grants_full_buffers() ? kLongNap : Loop::kShortNap};
   Bytes scratch_ = Bytes(65'536);
   absl::flat_hash_set<Address> sources_;
-  std::vector<Haul> hauls_;
+  Catch caught_;
+  Timer end_of_turn_{loop_, [this](Time) { home_.hand_over(std::exchange(caught_, {})); }};
   absl::node_hash_map<std::uint64_t, Reader> readers_;
   std::jthread thread_;
 };
@@ -95,21 +99,20 @@ void ReceiveWorkers::expect_film_from(const std::vector<Address>& sources) {
   for (const auto& worker : workers_) worker->expect_film_from(sources);
 }
 
-void ReceiveWorkers::hand_over(std::uint64_t loan, std::vector<Haul>& hauls) {
+void ReceiveWorkers::hand_over(Catch caught) {
   std::size_t bytes = 0;
-  for (const Haul& haul : hauls) bytes += sizeof haul + haul.memory();
+  for (const Haul& haul : caught.hauls) bytes += sizeof haul + haul.memory();
   if (bytes_waiting_ + bytes > kMostBytesWaitingEach * workers_.size()) {
-    overflows_ += hauls.size();
-    hauls.clear();
+    overflows_ += caught.hauls.size();
     return;
   }
   bytes_waiting_ += bytes;
-  loop_.post([this, alive = std::weak_ptr(takers_), loan, bytes,
-              hauls = std::exchange(hauls, {})](Time now) {
+  loop_.post([this, alive = std::weak_ptr(takers_), bytes, caught = std::move(caught)](Time now) {
     if (alive.expired()) return;
     bytes_waiting_ -= bytes;
-    if (const auto taker = takers_->find(loan); taker != takers_->end()) {
-      for (const Haul& haul : hauls) taker->second(now, haul);
+    for (std::size_t i = 0; i < caught.hauls.size(); ++i) {
+      const auto taker = takers_->find(caught.loans[i]);
+      if (taker != takers_->end()) taker->second(now, caught.hauls[i]);
     }
   });
 }

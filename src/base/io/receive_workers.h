@@ -39,9 +39,14 @@ class ReceiveWorkers {
 
  private:
   class Worker;
+  // What a worker has read in one turn.
+  struct Catch {
+    std::vector<Haul> hauls;
+    std::vector<std::uint64_t> loans;  // of each
+  };
 
   Worker& worker_of(std::uint64_t loan) { return *workers_[loan % workers_.size()]; }
-  void hand_over(std::uint64_t loan, std::vector<Haul>& hauls);  // on a worker's thread
+  void hand_over(Catch caught);  // on a worker's thread
 
   Loop& loop_;
   std::uint64_t loans_made_ = 0;

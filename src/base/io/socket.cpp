@@ -158,6 +158,14 @@ bool join_channel(const Socket& socket, Channel channel, int interface) {
                     sizeof membership) == 0;
 }
 
+bool grants_full_buffers() {
+  int doubled = 0;  // for the kernel's own records
+  socklen_t size = sizeof doubled;
+  os::checked(getsockopt(open_receiver({}).get(), SOL_SOCKET, SO_RCVBUF, &doubled, &size),
+              "read a socket's buffer size");
+  return doubled / 2 >= kSocketBufferBytes;
+}
+
 Address bound_address(const os::Descriptor& socket) {
   sockaddr_in name{};
   socklen_t size = sizeof name;

@@ -51,6 +51,8 @@ bool send_multicast_on(const os::Descriptor& socket, int interface);  // false i
 // socket's list.
 Socket open_group(Address group, const UdpOptions& options);
 bool join_channel(const Socket& socket, Channel channel, int interface);  // false, with errno
+// Whether the kernel gives a socket all of kSocketBufferBytes to receive into.
+bool grants_full_buffers();
 Address bound_address(const os::Descriptor& socket);
 
 }  // namespace kvod::io
