@@ -14,6 +14,7 @@ LanePort::LanePort(Loop& loop, Port& port, std::size_t index)
     : loop_(loop),
       udp_(port.state_->udp),
       sockets_(port.state_->lanes, udp_.options),
+      sender_(udp_.sent),
       interfaces_(loop, [](Time) {}),
       receiver_(udp_.options.gro),
       delayed_(loop, std::bind_front(&LanePort::deliver, this)) {
@@ -55,13 +56,18 @@ void LanePort::deliver(Time now, const Delivery& delivery) {
   endpoint_->receive(now, delivery.parcel->from(), delivery.parcel->datagram(delivery.index));
 }
 
+Sender& LanePort::sender() {
+  end_of_turn_.set(Time{});
+  return sender_;
+}
+
 void LanePort::send(Address to, wire::Train train) {
   if (to.is_multicast()) {
     if (!udp_.options.relays.empty()) return send_by_relay(to, std::move(train));
     const int interface = interfaces_.index_of(udp_.options.send_interface, sockets_.address().ip);
     if (interface != Interfaces::kNone) sockets_.multicast_on(interface);
   }
-  udp_.sender.send(sockets_, to, train, std::nullopt);
+  sender().send(sockets_, to, train, std::nullopt);
 }
 
 void LanePort::send_by_relay(Address group, wire::Train train) {
@@ -74,7 +80,7 @@ void LanePort::send_by_relay(Address group, wire::Train train) {
       loop_.post([this, group, detour = udp_.detour(group)](Time) { learn(group, detour); });
     });
   }
-  if (way.detour) return udp_.sender.send(sockets_, group, train, way.detour);
+  if (way.detour) return sender().send(sockets_, group, train, way.detour);
   way.waiting.push_back(std::move(train));
 }
 
@@ -82,13 +88,13 @@ void LanePort::learn(Address group, const relay::Detour& detour) {
   Way& way = ways_.at(group);
   way.detour = detour;
   for (const wire::Train& train : std::exchange(way.waiting, {})) {
-    udp_.sender.send(sockets_, group, train, detour);
+    sender().send(sockets_, group, train, detour);
   }
 }
 
 void LanePort::send(Address to, ByteView datagram) {
   ensure(!to.is_multicast(), "a lane multicasts only film");
-  udp_.sender.send(sockets_, to, datagram);
+  sender().send(sockets_, to, datagram);
 }
 
 void LanePort::join(Address /*group*/, Address /*source*/) {

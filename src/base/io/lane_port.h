@@ -46,12 +46,15 @@ class LanePort final : public wire::Network {
   void read(Time now);
   void offer(Time now, const ParcelRef& parcel, std::size_t index);
   void deliver(Time now, const Delivery& delivery);
+  Sender& sender();
   void send_by_relay(Address group, wire::Train train);
   void learn(Address group, const relay::Detour& detour);
 
   Loop& loop_;
   Udp::State& udp_;
   SendSockets sockets_;
+  Sender sender_;
+  Timer end_of_turn_{loop_, [this](Time) { sender_.report(); }};
   Interfaces interfaces_;
   absl::flat_hash_map<Address, Way> ways_;  // by group, of which a node has only so many
 

@@ -111,8 +111,8 @@ void Sender::send(SendSockets& sockets, Address to, ByteView datagram) {
     tally_.drops.add({to, errno});
     return;
   }
-  ++tally_.datagrams;
-  tally_.bytes += datagram.size();
+  ++sent_.datagrams;
+  sent_.bytes += datagram.size();
 }
 
 void Sender::send(SendSockets& sockets, Address to, const wire::Train& train,
@@ -121,16 +121,25 @@ void Sender::send(SendSockets& sockets, Address to, const wire::Train& train,
     Message message(to, train, detour, first);
     first += message.datagrams();
     if (message.lend(sockets)) {
-      tally_.lent += message.datagrams();
+      sent_.lent += message.datagrams();
     } else if (!message.copy(sockets)) {
       tally_.drops.add({message.to(), errno}, message.datagrams());
       continue;
     }
-    tally_.datagrams += message.datagrams();
-    tally_.bytes += message.bytes();
-    tally_.usage.count(train.purpose,
-                       train.payload_bytes() * message.datagrams() / train.packets());
+    sent_.datagrams += message.datagrams();
+    sent_.bytes += message.bytes();
+    sent_.payload[raw(train.purpose)] +=
+        train.payload_bytes() * message.datagrams() / train.packets();
   }
+}
+
+void Sender::report() {
+  const Unreported sent = std::exchange(sent_, {});
+  tally_.datagrams += sent.datagrams;
+  tally_.bytes += sent.bytes;
+  if (sent.payload == Usage::Bytes{}) return;
+  tally_.lent += sent.lent;
+  tally_.usage.count(sent.payload);
 }
 
 }  // namespace kvod::io

@@ -22,7 +22,7 @@ void Udp::expect_film_from(const std::vector<Address>& sources) {
 Loop& Udp::loop() const { return state_->loop; }
 UdpCounters Udp::counters() const { return state_->counters(); }
 std::vector<Address> Udp::silent_relays() const { return state_->silent_relays(); }
-std::deque<Usage> Udp::take_usage() { return state_->sender.tally().usage.take(); }
+std::deque<Usage> Udp::take_usage() { return state_->sent.usage.take(); }
 
 Udp::State::State(Loop& loop, UdpOptions options)
     : loop(loop),
@@ -58,6 +58,7 @@ std::optional<relay::Detour> Udp::State::route(SendSockets& sockets, Address to)
 
 void Udp::State::send(SendSockets& sockets, Address to, const wire::Train& train) {
   sender.send(sockets, to, train, route(sockets, to));
+  sender.report();
 }
 
 void Udp::State::send(SendSockets& sockets, Address to, ByteView datagram) {
@@ -69,6 +70,7 @@ void Udp::State::send(SendSockets& sockets, Address to, ByteView datagram) {
   } else {
     sender.send(sockets, to, datagram);
   }
+  sender.report();
 }
 
 void Udp::State::read_unicast(Time now, Socket& socket, Port::State& port) {
@@ -204,14 +206,14 @@ void Udp::State::forget(Port::State& port) {
 UdpCounters Udp::State::counters() {
   return {
       .datagrams_received = receiver.datagrams() + receive_workers.datagrams() + lanes_datagrams,
-      .datagrams_sent = sender.tally().datagrams,
-      .datagrams_lent = sender.tally().lent,
-      .bytes_sent = sender.tally().bytes,
+      .datagrams_sent = sent.datagrams,
+      .datagrams_lent = sent.lent,
+      .bytes_sent = sent.bytes,
       .receive_overflows = receiver.overflows() + receive_workers.overflows() + lanes_overflows,
-      .send_drops = sender.tally().drops.count(),
+      .send_drops = sent.drops.count(),
       .join_failures = join_failures.count(),
       .groups = groups_.size(),
-      .last_send_drop = sender.tally().drops.latest(),
+      .last_send_drop = sent.drops.latest(),
       .last_join_failure = join_failures.latest()};
 }
 

@@ -41,7 +41,8 @@ class Udp::State {
   const std::unique_ptr<Joiner> joiner;  // outlives the groups' sockets
   Receiver receiver;
   ReceiveWorkers receive_workers;
-  Sender sender;
+  SendTally sent;
+  Sender sender{sent};
   // What the LanePorts have read, and lost.
   std::atomic<std::uint64_t> lanes_datagrams = 0;
   std::atomic<std::uint64_t> lanes_overflows = 0;

@@ -100,7 +100,8 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name, const Make
       store(cluster::store_config(cluster, node)),
       incarnation(os::fresh_seed()),
       pool_(make_pool(cluster, node)),
-      loop_(name.role == Role::kServer ? cluster.nap() + kServerNapsLonger : nap_of(cluster, name.role)),
+      loop_(name.role == Role::kServer ? cluster.nap() + kServerNapsLonger
+                                       : nap_of(cluster, name.role)),
       udp_(loop_, udp_options(cluster, node, pool_.get())),
       port_(udp_, node.address),
       harness_(harness ? harness(loop_, port_) : nullptr),

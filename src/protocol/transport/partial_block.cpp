@@ -41,7 +41,7 @@ PartialBlock::PartialBlock(std::shared_ptr<wire::Block> block)
       packets_(shape().packets()),
       lacking_(packets_),
       lost_(packets_),
-      seen_((packets_ + max_parity(shape()) ) / 64 + 2) {
+      seen_((packets_ + max_parity(shape())) / 64 + 2) {
   const std::size_t groups = parity_groups(shape());
   for (std::size_t group = 0; group < groups; ++group) {
     group_lacking_.push_back(static_cast<std::uint8_t>((packets_ - group + groups - 1) / groups));
