@@ -1,6 +1,7 @@
 #include "client/box/saver.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/core/backoff.h"
 
@@ -16,6 +17,9 @@ constexpr Duration kLongestUrgentWait =
     800ms;  // a viewer awaits the answer, or the box is to go off
 constexpr Duration kLongestAnswerTime = 1s;
 constexpr int kTriesThroughOwnNode = 2;
+// While the store is slow, a node keeps only its own viewers' saves. So these repeats go there too,
+// lest two lost packets leave a save to peers that shed it.
+constexpr std::array kRepeatsWithACopy{3, 4};
 constexpr Duration kSlowLineAfter = 500ms;
 constexpr Duration kFirstPicture = 1s;
 constexpr Duration kLinger = 5s;
@@ -205,7 +209,10 @@ void Saver::advance(Time now, Address first, std::span<const Node> nodes) {
   const Duration longest_wait = give_up_at_ == kNever ? kLongestWait : kLongestUrgentWait;
   for (Pending& save : saves_) {
     if (now < save.attempts.next || is_spoken_for(save)) continue;
-    send(now, save, attempt(now, save.attempts, longest_wait, first, nodes));
+    const bool has_copy = std::ranges::count(kRepeatsWithACopy, save.attempts.made) > 0;
+    const Address node = attempt(now, save.attempts, longest_wait, first, nodes);
+    send(now, save, node);
+    if (has_copy && node != first) send(now, save, first);
   }
 }
 

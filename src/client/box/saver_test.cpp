@@ -69,6 +69,18 @@ TEST_F(SaverTest, RepeatsBackOffAndSoonGoThroughAPeer) {
   EXPECT_LE(sent_to.size(), 11);
 }
 
+// Its own node may be cut from the store, and its peers may be shedding the saves of strangers.
+TEST_F(SaverTest, ItsOwnNodeGetsFourTriesAndItsPeersThreeWithinTwoSecondsInALargeHub) {
+  std::vector<Node> nodes(16);
+  for (std::uint32_t i = 0; i < nodes.size(); ++i) nodes[i].address = {i + 1, 1};
+  Saver saver({Time(), 0, nullptr}, 1, 0, TitleId{7}, 0, uplink, *this);
+  saver.save(Time(), {{42}});
+  while (saver.deadline() < Time(2s)) saver.advance(saver.deadline(), nodes[0].address, nodes);
+  const auto own = std::ranges::count(sent_to, nodes[0].address);
+  EXPECT_GE(own, 4);
+  EXPECT_GE(std::ssize(sent_to) - own, 3);
+}
+
 TEST_F(SaverTest, AStoreThatIsKnownToBeSlowGetsNoRepeatBeforeItsAnswerIsDue) {
   const std::array nodes{Node{.address = {1, 1}}};
   Saver saver({Time(), 0, nullptr}, 1, 0, TitleId{7}, 0, uplink, *this);
