@@ -48,6 +48,8 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A node that runs late](a-node-that-runs-late.md)
 - [Booking processor time](booking-processor-time.md)
 - [A late node does less](a-late-node-does-less.md)
+- [One late node among punctual ones](one-late-node-among-punctual-ones.md)
+- [Friday's slowest save](friday-the-last-miss.md)
 - [Nobody asks for film that is only late](nobody-asks-for-late-film.md)
 - [Failing over as a crowd](failing-over-as-a-crowd.md)
 - [A simulator with processors](a-simulator-with-processors.md)

@@ -18,6 +18,8 @@ constexpr Backoff kResend{20ms, 320ms};
 // last.
 constexpr int kPatienceInHoldUps = 8;
 constexpr Duration kMostPatience = 3s - Link::kTimeout;
+// Well inside a box's lead, so that the others can take over unseen.
+constexpr Duration kPatienceWithOne = 1s - Link::kTimeout;
 // Once a heartbeat is overdue we probe fast, so that a burst of loss is not taken for a failure.
 constexpr Duration kOverdue = 120ms;
 constexpr Duration kProbe = 5ms;
@@ -212,7 +214,13 @@ void Link::reset() {
   *this = std::move(fresh);
 }
 
-Duration Link::patience() const { return patience_for(lateness()); }
+Duration Link::patience() const {
+  return std::min(patience_for(lateness()), others_are_prompt_ ? kPatienceWithOne : kMostPatience);
+}
+
+bool Link::is_prompt(Time now) const {
+  return up_ && !peer_is_late() && now < silent_since() - patience() + kOverdue;
+}
 
 void Link::allow_rest(Time now, Duration rest) {
   own_rest_ = rest;

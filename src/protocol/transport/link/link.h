@@ -61,6 +61,7 @@ class Link {
 
   void allow_rest(Time now, Duration rest);
   bool may_rest() const { return rest() > Duration::zero(); }
+  bool is_watched_by_peer() const { return up_ && peer_rest_ == Duration::zero(); }
   // Ends a rest, so that the peer must answer in time.
   void rouse(Time now) { rest_until_ = std::min(rest_until_, now); }
   // The same for a peer that has already been silent to others, so that it is overdue at once.
@@ -74,6 +75,10 @@ class Link {
   bool peer_is_late() const { return peer_lateness_ > Duration::zero(); }
   // How much longer than usual anything from the peer may take. Zero between punctual ends.
   Duration patience() const;
+  // The peer is on time, and needs none of that.
+  bool is_prompt(Time now) const;
+  // So it is not the whole cluster that is short of time, and patience is short.
+  void set_others_are_prompt(bool are) { others_are_prompt_ = are; }
 
   void reset();
   // This process stood still for `pause`, which is no fault of the peer's.
@@ -126,6 +131,7 @@ class Link {
 
   Duration own_lateness_{};
   Duration peer_lateness_{};
+  bool others_are_prompt_ = false;
 
   Duration round_trip_{};  // the shortest of late
   Seconds offset_ = 0;

@@ -35,7 +35,9 @@ Links::Links(PeerId self, const auth::Keys& keys, std::uint64_t seed, wire::Netw
       listener_(listener),
       counters_(counters) {}
 
-void Links::call(Time now, PeerId peer, Address address) { meet(now, peer, address); }
+void Links::call(Time now, PeerId peer, Address address) {
+  meet(now, peer, address).is_called = true;
+}
 
 Links::Peer& Links::meet(Time now, PeerId id, Address address) {
   auto found = peers_.find(id);
@@ -66,12 +68,36 @@ bool Links::most_peers_are_late() const {
   return 2 * static_cast<std::size_t>(late) > count_up_;
 }
 
+// A peer that is silent while half of all answer promptly is dead, or too slow to be of use.
+void Links::compare_peers(Time now) {
+  const auto prompt = std::ranges::count_if(
+      std::views::values(peers_), [now](const Peer& peer) { return peer.link.is_prompt(now); });
+  const bool half = prompt > 0 && 2 * static_cast<std::size_t>(prompt) >= count_up_;
+  for (auto& [id, peer] : peers_) {
+    const Duration before = peer.link.patience();
+    peer.link.set_others_are_prompt(half);
+    if (peer.link.patience() < before) agenda_.put_no_later(peer, peer.link.deadline());
+  }
+}
+
 void Links::review(Time now, const Directory& directory) {
   const Duration overdue = now - std::min(now, std::exchange(review_due_, now + Link::kHeartbeat));
   note_lag(now, std::max(overdue, std::exchange(longest_unread_, {})));
+  compare_peers(now);
   if (is_in_doubt() && now >= woke_at_ + kInDoubtFor) {
     standing_ = Standing::kSound;
   }
+  fit_rests(now, directory);
+}
+
+// A link that either end watches serves both. Only the caller counts on that, or each end could
+// leave it to the other.
+void Links::fit_rests(Time now, const Directory& directory) {
+  const std::size_t watchers = std::ranges::count_if(
+      std::views::values(peers_),
+      [](const Peer& peer) { return peer.is_called && peer.link.is_watched_by_peer(); });
+  const std::size_t own = kWatchedLinks - std::min(kWatchedLinks, watchers);
+  if (std::exchange(own_watches_, own) != own) rests_fit_ = false;
   const std::size_t most = std::max(directory.servers.size(), directory.access_nodes.size());
   const Duration rest = most > kFewPeers ? kRestForEach * static_cast<int>(most) : Duration{};
   if (rest == rest_ && (rests_fit_ || rest == Duration{})) return;
@@ -81,7 +107,7 @@ void Links::review(Time now, const Directory& directory) {
   std::size_t place = kWatchedLinks * self_;
   for (auto& [id, peer] : peers_) {
     if (!peer.link.up()) continue;
-    peer.link.allow_rest(now, place++ % count_up_ < kWatchedLinks ? Duration{} : rest);
+    peer.link.allow_rest(now, place++ % count_up_ < own ? Duration{} : rest);
     agenda_.put_no_later(peer, peer.link.deadline());
   }
 }

@@ -84,12 +84,15 @@ class Links {
     Address address;
     Link link;
     Time heard;
+    bool is_called = false;
     bool doubted = false;  // and has not answered since
     Word word = Word::kNotAsked;
   };
 
   Peer& meet(Time now, PeerId id, Address address);
   void note_lag(Time now, Duration lag);
+  void compare_peers(Time now);
+  void fit_rests(Time now, const Directory& directory);
   bool is_in_doubt() const { return standing_ == Standing::kInDoubt || awaits_verdict(); }
   void take_word(Time now, Peer& peer, const wire::link::Frame& frame);
   void start_afresh(Time now);
@@ -110,6 +113,7 @@ class Links {
   std::map<PeerId, Peer> peers_;
   std::size_t count_up_ = 0;
   Duration rest_{};
+  std::size_t own_watches_ = 0;
   bool rests_fit_ = true;  // the links that are up
   std::map<PeerId, Time> doubts_spread_;
   Time running_at_ = kNever;

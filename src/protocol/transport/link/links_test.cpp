@@ -25,6 +25,7 @@ class Mesh {
     void send(Address /*to*/, wire::Train /*train*/) override {}
     void join(Address /*group*/, Address /*source*/) override {}
     void leave(Address /*group*/) override {}
+    Time arrival(Time now) const override { return now - unread; }
     void link_up(Time /*now*/, Links::PeerId /*peer*/) override {}
     void link_down(Time /*now*/, Links::PeerId /*peer*/) override { ++mesh.downs; }
     void message(Time /*now*/, Links::PeerId /*peer*/,
@@ -34,7 +35,8 @@ class Mesh {
     Address address;
     Counters counters;
     Links links;
-    int side = 0;  // of a partition
+    int side = 0;       // of a partition
+    Duration unread{};  // for how long each frame seems to have lain
     std::size_t sent = 0;
     std::size_t heard = 0;
   };
@@ -144,6 +146,37 @@ TEST(Links, ALinkAtRestGoesDownInTimeOnceItIsNeeded) {
   mesh.access(0).links.ask(mesh.now, 50, std::vector<wire::link::Ask>(1));
   mesh.run(Link::kTimeout);
   EXPECT_FALSE(mesh.access(0).links.is_up(50));
+}
+
+TEST(Links, ALateNodeThatDiesAmongPunctualOnesIsGivenUpWithinASecond) {
+  Mesh mesh(40, 16);
+  mesh.server(7).unread = 500ms;
+  mesh.run(1s);
+  mesh.server(7).side = 1;
+  mesh.run(600ms);
+  EXPECT_EQ(mesh.downs, 0);
+  mesh.run(410ms);
+  for (std::size_t id = 0; id < 16; ++id) EXPECT_FALSE(mesh.access(id).links.is_up(7)) << id;
+}
+
+TEST(Links, ALateNodeGivesUpItsOnlySilentPeerWithinASecond) {
+  Mesh mesh(4, 2);
+  mesh.access(0).unread = 500ms;
+  mesh.run(1s);
+  mesh.server(3).side = 1;
+  mesh.run(1010ms);
+  EXPECT_EQ(mesh.access(0).links.count_up(), 3);
+}
+
+TEST(Links, WhileAllAreLateEachMayBeSilentForSeconds) {
+  Mesh mesh(4, 2);
+  for (Mesh::Node& node : mesh.nodes) node.unread = 500ms;
+  mesh.run(1s);
+  mesh.server(3).side = 1;
+  mesh.run(2800ms);
+  EXPECT_EQ(mesh.downs, 0);
+  mesh.run(210ms);
+  EXPECT_EQ(mesh.downs, 4);
 }
 
 TEST(Links, LossTakesNoLinkDown) {
