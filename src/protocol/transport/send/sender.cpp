@@ -29,7 +29,7 @@ Receiver& Sender::add_receiver(ReceiverId id, Address address, Receiver::Version
 
 void Sender::remove_receiver(Time now, ReceiverId id) {
   Client& client = clients_.at(id);
-  while (!client.seats.empty()) unseat(now, client, client.seats.rbegin()->second);
+  while (!client.seats.empty()) unseat(now, client, client.seats.rbegin()->second.back());
   shares_.book(client.receiver.lane(), Rate{} - client.asks);
   clients_.erase(id);
 }
@@ -50,7 +50,7 @@ void Sender::ride(Time now, StreamId id, sharing::RiderId rider, const BlockSet&
   follow_extension(found->second.course().title);
   Stream& stream = found->second;
   if (stream.ride(now, rider_of(*client, rider), blocks)) {
-    client->seats.emplace(stream.course().title, Seat{rider, &stream});
+    client->seats[stream.course().title].push_back({rider, &stream});
   }
   ticks_.fire_soon(stream);
 }
@@ -130,10 +130,9 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
                  in_order(std::move(packets)),
                  shown_at(now, client, name),
                  {.second_source = second_source}};
-  const auto [first, last] = client.seats.equal_range(name.title);
-  for (const auto& [rider, stream] : std::ranges::subrange(first, last) | std::views::values) {
+  for (const auto& [rider, stream, track] : client.seats_in(name.title)) {
+    if (track != name.track) continue;
     const Course& course = stream->course();
-    if (course.track != name.track) continue;
     if (!stream->route(now, rider, ask, congested_)) return false;
     if (name.track == Track::kPlay) {
       ask.weight.whole_block = bytes_in(course.cadence.block_length(), course.rate);
@@ -145,7 +144,7 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
 }
 
 bool Sender::has_just_sent(ReceiverId box, const wire::BlockName& name) const {
-  return std::ranges::any_of(std::views::values(clients_.at(box).seats), [&](const Seat& seat) {
+  return std::ranges::any_of(clients_.at(box).seats_in(name.title), [&](const Seat& seat) {
     return seat.stream->course().name_of(name.index) == name &&
            seat.stream->has_just_sent(seat.rider, name.index);
   });
@@ -155,8 +154,8 @@ bool Sender::has_just_sent(ReceiverId box, const wire::BlockName& name) const {
 Time Sender::shown_at(Time now, const Client& client, const wire::BlockName& name) const {
   const std::optional<Phase> picture = client.receiver.picture();
   if (!picture || name.track != Track::kPlay) return now;
-  if (const auto seat = client.seats.find(name.title); seat != client.seats.end()) {
-    return due_at(seat->second.stream->course().cadence, *picture, name.index);
+  if (const std::span seats = client.seats_in(name.title); !seats.empty()) {
+    return due_at(seats.front().stream->course().cadence, *picture, name.index);
   }
   const Title* title = directory_.find(name.title);
   return title == nullptr ? now : due_at(title->timeline, *picture, name.index);
@@ -244,6 +243,11 @@ void Sender::tick(Time now, Stream& stream) {
   if (running.streams.empty()) by_title_.erase(course.title);
 }
 
+std::span<const Sender::Seat> Sender::Client::seats_in(TitleId title) const {
+  const auto found = seats.find(title);
+  return found == seats.end() ? std::span<const Seat>() : found->second;
+}
+
 Sender::Client* Sender::find_client(ReceiverId id) {
   const auto found = clients_.find(id);
   return found == clients_.end() ? nullptr : &found->second;
@@ -266,9 +270,9 @@ Rider& Sender::rider_of(Client& client, sharing::RiderId id) const {
 void Sender::unseat(Time now, Client& client, Seat seat) {
   seat.stream->remove(now, seat.rider);
   ticks_.fire_soon(*seat.stream);
-  auto each = client.seats.lower_bound(seat.stream->course().title);
-  while (each->second.stream != seat.stream || each->second.rider != seat.rider) ++each;
-  client.seats.erase(each);
+  const auto of_title = client.seats.find(seat.stream->course().title);
+  of_title->second.erase(std::ranges::find(of_title->second, seat));
+  if (of_title->second.empty()) client.seats.erase(of_title);
   retire_feed(client, seat.rider);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/container/node_hash_map.h>
 
 #include <map>
@@ -81,6 +82,9 @@ class Sender final : public sharing::Streams {
   struct Seat {
     sharing::RiderId rider;
     Stream* stream;
+    Track track = stream->course().track;
+
+    bool operator==(const Seat&) const = default;
   };
   // A title's streams may outlast its entry in the catalog.
   struct Running {
@@ -93,12 +97,15 @@ class Sender final : public sharing::Streams {
         : receiver(hop, lanes, id, address, version, appetite),
           own{hop.first_rider_of(id), receiver.lane(), receiver} {}
 
+    std::span<const Seat> seats_in(TitleId title) const;
+
     Receiver receiver;
     Rider own;  // whose flow carries what the receiver asks for
     std::map<sharing::RiderId, Rider> feeds;
     std::map<sharing::RiderId, Rate> asks_leased;
     Rate asks;  // their sum
-    std::multimap<TitleId, Seat> seats;
+    // Oldest first. A node has hundreds in a popular title, and each of its asks walks them.
+    std::map<TitleId, absl::InlinedVector<Seat, 2>> seats;
   };
 
   void hear(Time now, const report::Gone& report);
