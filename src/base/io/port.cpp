@@ -31,6 +31,10 @@ void Port::prefetch_by(std::function<void(Footprint&, Footprint&)> outline) {
   state_->outline = std::move(outline);
 }
 
+void Port::sleep_amid_beacons(std::function<Time()> deadline) {
+  state_->deadline_amid_beacons = std::move(deadline);
+}
+
 void Port::share_film() { state_->shares_film = true; }
 
 void Port::listen_through(wire::Inlet& inlet) { state_->inlet = &inlet; }
@@ -99,6 +103,7 @@ void Port::State::retrace() {
 
 void Port::State::refresh() {
   if (among_many) timer.set(endpoint->deadline());
+  if (deadline_amid_beacons) may_sleep_until_ = deadline_amid_beacons();
 }
 
 void Port::State::offer(Time now, const ParcelRef& parcel, std::optional<Address> group) {
@@ -113,7 +118,11 @@ void Port::State::offer(Time now, const ParcelRef& parcel, std::optional<Address
 void Port::State::offer_repeat(Time now, const ParcelRef& beacon, Address group) {
   const bool may_wait = among_many && now >= prompt_until && repeats_.size() < kMostRepeats;
   if (!may_wait) return offer(now, beacon, group);
-  repeats_.push_back({std::min(beacon->arrived().value_or(now), now), beacon, group});
+  const Time entered = std::min(beacon->arrived().value_or(now), now);
+  repeats_.push_back({entered, beacon, group});
+  // No box minds a shorter silence.
+  constexpr Duration kSilence = std::chrono::milliseconds(160);
+  timer.set(std::max(timer.when(), std::min(may_sleep_until_, entered + kSilence)));
 }
 
 void Port::State::hand_over_repeats(Time now) {

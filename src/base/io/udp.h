@@ -114,6 +114,9 @@ class Port final : public wire::Network {
   // Among many: `outline` is called now and then, to add what the inlet and the endpoint use most.
   // The port prefetches that before it calls them.
   void prefetch_by(std::function<void(Footprint& inlet, Footprint& endpoint)> outline);
+  // Among many: while beacons come unchanged, the endpoint is not woken before `deadline()`. So it
+  // learns late of those that its inlet loses.
+  void sleep_amid_beacons(std::function<Time()> deadline);
   // For endpoints that keep their film in one place. Of those in a group, only the one that has
   // been there longest is given its film. Call it before any join.
   void share_film();

@@ -91,6 +91,7 @@ class Port::State {
   Footprint inlet_footprint;
   Footprint endpoint_footprint;
   std::function<void(Footprint&, Footprint&)> outline;
+  std::function<Time()> deadline_amid_beacons;
   Udp::State& udp;
   wire::Inlet* inlet = nullptr;
   const Lanes lanes;
@@ -134,6 +135,7 @@ class Port::State {
   // that memory to the next. In one queue a crowd would all take each train before any had the
   // next.
   Schedule<Delivery> arriving_;
+  Time may_sleep_until_;  // while repeats come
   absl::InlinedVector<Repeat, kMostRepeats> repeats_;
   std::list<Watch> watches_;
   std::list<ReceiveWorkers::Loan> loans_;

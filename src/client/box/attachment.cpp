@@ -90,6 +90,11 @@ void Attachment::note_lost(Time now) {
 }
 
 Time Attachment::want_due() const {
+  if (unanswered_ > kDeafAfter) return repeat_due();
+  return std::min(repeat_due(), std::max(silent_at(), sent_ + kRepeat));
+}
+
+Time Attachment::repeat_due() const {
   if (copies_owed_ > 0) return sent_;
   if (unanswered_ > kDeafAfter) return sent_ + kSlowRepeat;
   Duration interval = pressed_ && !busy_ ? kKeepAlive : kPatientKeepAlive;
@@ -101,7 +106,7 @@ Time Attachment::want_due() const {
   }
   if (polls_ && !beacons_.ever_heard()) interval = std::min(interval, kPoll);
   if (is_late(sent_)) interval = std::max(interval, busy_repeat_);
-  return std::min(sent_ + interval, std::max(silent_at(), sent_ + kRepeat));
+  return sent_ + interval;
 }
 
 void Attachment::send(Time now, wire::Want want) {

@@ -37,6 +37,7 @@ class Attachment {
   void note_lost(Time now);
   bool is_lost() const { return lost_; }
   Time want_due() const;
+  Time repeat_due() const;  // the same, if the node is never silent
   void send(Time now, wire::Want want);
   void say_goodbye(std::uint64_t session, bool fled = false);
 

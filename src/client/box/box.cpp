@@ -185,10 +185,10 @@ class Box::Impl {
     }
   }
 
-  Time deadline() const {
+  Time deadline(Time (Playback::*of_playback)() const) const {
     Time next = listing_.deadline();
     for (const Saver& saver : earlier_) next = std::min(next, saver.deadline());
-    if (playback_) return std::min(next, playback_->deadline());
+    if (playback_) return std::min(next, (*playback_.*of_playback)());
     return std::min(next, inquiry_ ? inquiry_->deadline() : kNever);
   }
 
@@ -395,6 +395,9 @@ void Box::receive_packets(Time now, Address from, const wire::Packets& packets) 
   if (impl_->playback()) impl_->playback()->receive(now, from, packets);
 }
 void Box::advance(Time now) { impl_->advance(now); }
-Time Box::deadline() const { return impl_->deadline(); }
+Time Box::deadline() const { return impl_->deadline(&Playback::deadline); }
+Time Box::deadline_amid_beacons() const {
+  return impl_->deadline(&Playback::deadline_amid_beacons);
+}
 
 }  // namespace kvod::box

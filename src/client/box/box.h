@@ -175,6 +175,9 @@ class Box final : public wire::Endpoint {
 
   // For an owner of thousands: adds the memory that most calls use.
   void outline(Footprint& footprint) const;
+  // For the same: `deadline`, if the node's beacons go on coming unchanged. Until then the owner
+  // may keep them, and hand them over with their times before its next call.
+  Time deadline_amid_beacons() const;
 
   void receive(Time now, Address from, ByteView datagram) override;
   void receive_packets(Time now, Address from, const wire::Packets& packets) override;

@@ -390,8 +390,12 @@ Piece Playback::sample() const {
 }
 
 Time Playback::deadline() const {
+  return roaming_ ? std::min({deadline_, fetch_due(), roaming_->deadline()}) : deadline_;
+}
+
+Time Playback::deadline_amid_beacons() const {
   if (!roaming_) return deadline_;
-  return std::min({deadline_, std::max(intake_.deadline(), may_fetch_at_), roaming_->deadline()});
+  return std::min({deadline_, fetch_due(), roaming_->deadline_amid_beacons()});
 }
 
 void Playback::fetch(Time now) {

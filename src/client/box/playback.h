@@ -69,6 +69,7 @@ class Playback {
   void catch_up(Time now);
   void advance(Time now);
   Time deadline() const;
+  Time deadline_amid_beacons() const;
 
   State state() const;
   bool command_waits() const { return !waiting_.empty(); }
@@ -132,6 +133,7 @@ class Playback {
   bool nearly_dry(Time now) const;
   Piece sample() const;
   void fetch(Time now);
+  Time fetch_due() const { return std::max(intake_.deadline(), may_fetch_at_); }
   FrameIndex clamp(FrameIndex frame) const;
 
   wire::Tally tally() const;

@@ -142,6 +142,12 @@ Time Roaming::deadline() const {
   return std::min({own, trial_->candidate->want_due(), trial_->sample_at});
 }
 
+// A box that listens to a second node needs to know whose beacons they are.
+Time Roaming::deadline_amid_beacons() const {
+  const bool hears_one_node = !trial_ && !is_quiet_ && is_home(current_->node());
+  return hears_one_node ? current_->repeat_due() : deadline();
+}
+
 const Attachment& Roaming::source() const {
   const bool fleeing = trial_ && !is_by_choice(trial_->cause) && trial_->proven_at != kNever;
   return fleeing ? *trial_->candidate : *current_;

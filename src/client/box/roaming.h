@@ -41,6 +41,7 @@ class Roaming {
 
   void advance(Time now, Condition condition);
   Time deadline() const;
+  Time deadline_amid_beacons() const;
 
   const Attachment& current() const { return *current_; }
   // Whom to ask for what is missing: in a flight, the candidate as soon as its film comes.

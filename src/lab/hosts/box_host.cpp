@@ -33,6 +33,9 @@ constexpr Duration kCrowdsNap = 2ms;
 
 Seconds cpu_time() { return static_cast<Seconds>(std::clock()) / CLOCKS_PER_SEC; }
 
+// It loses three in a row less than once an hour.
+bool keeps_beacons(const line::Impairment& line) { return line.loss <= 0.02 && line.burst <= 1; }
+
 struct SeatedBox {
   SeatedBox(io::Udp& udp, std::uint32_t ip, Stage& stage, SeatIndex seat)
       : port(udp, {ip, 0}),
@@ -45,6 +48,9 @@ struct SeatedBox {
       line.inbound().outline(inlet);
       viewer.outline(endpoint);
     });
+    if (keeps_beacons(stage.audience.spec_of(seat).plant)) {
+      port.sleep_amid_beacons([this] { return viewer.deadline_amid_beacons(); });
+    }
   }
 
   io::Port port;

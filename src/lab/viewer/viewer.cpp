@@ -114,8 +114,8 @@ class Viewer::State {
     }
   }
 
-  Time deadline() const {
-    return std::min({next_action(), next_misdeed(), rig_ ? rig_->box.deadline() : kNever});
+  Time deadline(Time (box::Box::*of_box)() const) const {
+    return std::min({next_action(), next_misdeed(), rig_ ? (rig_->box.*of_box)() : kNever});
   }
 
   void outline(Footprint& footprint) const {
@@ -291,7 +291,10 @@ void Viewer::receive_packets(Time now, Address from, const wire::Packets& packet
   state_->receive(now, from, packets);
 }
 void Viewer::advance(Time now) { state_->advance(now); }
-Time Viewer::deadline() const { return state_->deadline(); }
+Time Viewer::deadline() const { return state_->deadline(&box::Box::deadline); }
+Time Viewer::deadline_amid_beacons() const {
+  return state_->deadline(&box::Box::deadline_amid_beacons);
+}
 void Viewer::outline(Footprint& footprint) const {
   footprint.add(*this);
   state_->outline(footprint);

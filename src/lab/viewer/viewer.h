@@ -45,6 +45,7 @@ class Viewer final : public wire::Endpoint {
   void receive_packets(Time now, Address from, const wire::Packets& packets) override;
   void advance(Time now) override;
   Time deadline() const override;
+  Time deadline_amid_beacons() const;
   void outline(Footprint& footprint) const;
   // The run is over: closes the session in the history, and does nothing more.
   void finish(Time now);
