@@ -1,9 +1,9 @@
 #include <spdlog/spdlog.h>
 
-#include "base/core/crowd_subscribers.h"
 #include "base/core/darkness.h"
 #include "base/io/huge_heap.h"
 #include "film/media/asset_folder.h"
+#include "operate/daemon/anchor.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/findings_file.h"
 #include "operate/daemon/node_flash.h"
@@ -12,7 +12,6 @@
 #include "service/flash/folder/track_file.h"
 #include "service/store/catalog/directory_file.h"
 #include "service/store/catalog/enrolment.h"
-#include "service/store/format/keys.h"
 #include "service/store/sessions/etcd_session_store.h"
 
 namespace kvod::sharing {
@@ -67,26 +66,6 @@ Json trouble_of(const access::Status& status) {
 
 Json json_of(std::optional<ServerId> server) { return server ? Json(*server) : Json(); }
 
-// A viewing is created only while the store has what it belongs to. So a resume during a restore
-// waits for its place, rather than start afresh over it, and a crowd's last saves leave nothing.
-std::string anchor_of(const Shell& shell, store::Viewing viewing) {
-  namespace keys = store::keys;
-  if (const std::optional<int> crowd = crowd_of(viewing.subscriber)) {
-    return keys::crowd_present(*crowd);
-  }
-  const auto key_of = [&](FilmKey film) {
-    return shell.stored_directory().has_old_titles ? std::string(keys::kUpgraded)
-                                                   : keys::film(film);
-  };
-  if (shell.generated().find(viewing.title) != nullptr) {
-    // The store never lists this one, but any that it should list shows whether it is whole.
-    const auto& listed = shell.stored_directory().titles();
-    return listed.empty() ? "" : key_of(listed.begin()->second.film_key());
-  }
-  return shell.directory().purged.contains(viewing.title) ? keys::purged(viewing.title)
-                                                          : key_of(viewing.title);
-}
-
 Json json_of(const access::BoxFigures& boxes) {
   Json by_version = Json::object();
   for (const auto& [version, count] : boxes.by_version) by_version[std::to_string(version)] = count;
@@ -116,7 +95,11 @@ class AccessService final : public Service {
   explicit AccessService(Shell& shell)
       : shell_(shell),
         orders_(shell.node.folder / "orders", true),
-        store_(shell.store, shell.loop().poster(), std::bind_front(anchor_of, std::cref(shell)),
+        store_(shell.store, shell.loop().poster(),
+               [&shell](store::Viewing viewing) {
+                 return anchor_of(viewing, shell.directory(), shell.stored_directory(),
+                                  shell.generated());
+               },
                {std::bind_front(&store::DirectoryFile::read, &orders_),
                 std::bind_front(&store::DirectoryFile::write_soon, &orders_)}),
         flash_(shell.node.flash ? std::make_unique<NodeFlash>(shell) : nullptr),
