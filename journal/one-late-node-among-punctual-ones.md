@@ -17,3 +17,4 @@ Patience is for a cluster that is short of time as a whole, where there is nowhe
 That peer then gets 1 s at most.
 
 Simulated, in `links_test.cpp`: a server that is 0.5 s late and then dies is given up by all 16 access nodes within 1.01 s. If all are late, it still takes 3 s.
+The first version failed that test. On [links that rest](links-that-rest.md), the peer was waited for twice: by its watcher, and again by each node that was told of the doubt.

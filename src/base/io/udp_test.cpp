@@ -169,6 +169,31 @@ TEST_F(UdpTest, ARepeatedBeaconWaitsForTheNextCallAndKeepsItsTime) {
   EXPECT_THAT(early, ElementsAre(true, true, false));
 }
 
+TEST_F(UdpTest, ABoxThatSleepsAmidBeaconsIsWokenOnceTheyStop) {
+  using namespace std::chrono_literals;
+  struct Box : Listener {
+    using Listener::Listener;
+    void advance(Time /*now*/) override { due = kNever; }
+    Time deadline() const override { return due; }
+    Time due = kNever;
+  };
+  const Bytes beacon{wire::kVersion, raw(wire::Kind::kBeacon), 1};
+  Listener sender(udp);
+  Box box(udp);
+  box.port.sleep_amid_beacons([] { return kNever; });
+  box.port.join(group(sender), sender.port.address());
+  Time repeated;
+  box.on_receive = [&] {
+    if (box.heard.size() > 1) return;
+    repeated = Loop::now();
+    sender.port.send(group(sender), beacon);
+    box.due = Loop::now() + 120ms;
+  };
+  sender.port.send(group(sender), beacon);
+  run_until([&] { return box.heard.size() == 2 && box.due == kNever; });
+  EXPECT_GE(Loop::now(), repeated + 160ms);
+}
+
 TEST_F(UdpTest, ABeaconThatHasWaitedNeverTurnsTimeBack) {
   const Bytes beacon{wire::kVersion, raw(wire::Kind::kBeacon), 1};
   Listener sender(udp);

@@ -227,7 +227,10 @@ void Link::allow_rest(Time now, Duration rest) {
   rouse(now + rest);
 }
 
-void Link::doubt(Time now) { rouse(now + kHeartbeat - kOverdue); }
+// Whoever found the peer overdue has spent the patience that a lone peer gets.
+void Link::doubt(Time now) {
+  rouse(now + kHeartbeat - kOverdue - (others_are_prompt_ ? patience() : Duration::zero()));
+}
 
 bool Link::is_overdue(Time now) const { return up_ && now >= silent_since() + kOverdue; }
 

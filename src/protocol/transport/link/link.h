@@ -61,7 +61,6 @@ class Link {
 
   void allow_rest(Time now, Duration rest);
   bool may_rest() const { return rest() > Duration::zero(); }
-  bool is_watched_by_peer() const { return up_ && peer_rest_ == Duration::zero(); }
   // Ends a rest, so that the peer must answer in time.
   void rouse(Time now) { rest_until_ = std::min(rest_until_, now); }
   // The same for a peer that has already been silent to others, so that it is overdue at once.

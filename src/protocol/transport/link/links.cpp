@@ -35,9 +35,7 @@ Links::Links(PeerId self, const auth::Keys& keys, std::uint64_t seed, wire::Netw
       listener_(listener),
       counters_(counters) {}
 
-void Links::call(Time now, PeerId peer, Address address) {
-  meet(now, peer, address).is_called = true;
-}
+void Links::call(Time now, PeerId peer, Address address) { meet(now, peer, address); }
 
 Links::Peer& Links::meet(Time now, PeerId id, Address address) {
   auto found = peers_.find(id);
@@ -90,14 +88,7 @@ void Links::review(Time now, const Directory& directory) {
   fit_rests(now, directory);
 }
 
-// A link that either end watches serves both. Only the caller counts on that, or each end could
-// leave it to the other.
 void Links::fit_rests(Time now, const Directory& directory) {
-  const std::size_t watchers = std::ranges::count_if(
-      std::views::values(peers_),
-      [](const Peer& peer) { return peer.is_called && peer.link.is_watched_by_peer(); });
-  const std::size_t own = kWatchedLinks - std::min(kWatchedLinks, watchers);
-  if (std::exchange(own_watches_, own) != own) rests_fit_ = false;
   const std::size_t most = std::max(directory.servers.size(), directory.access_nodes.size());
   const Duration rest = most > kFewPeers ? kRestForEach * static_cast<int>(most) : Duration{};
   if (rest == rest_ && (rests_fit_ || rest == Duration{})) return;
@@ -107,7 +98,7 @@ void Links::fit_rests(Time now, const Directory& directory) {
   std::size_t place = kWatchedLinks * self_;
   for (auto& [id, peer] : peers_) {
     if (!peer.link.up()) continue;
-    peer.link.allow_rest(now, place++ % count_up_ < own ? Duration{} : rest);
+    peer.link.allow_rest(now, place++ % count_up_ < kWatchedLinks ? Duration{} : rest);
     agenda_.put_no_later(peer, peer.link.deadline());
   }
 }

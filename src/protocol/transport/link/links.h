@@ -84,7 +84,6 @@ class Links {
     Address address;
     Link link;
     Time heard;
-    bool is_called = false;
     bool doubted = false;  // and has not answered since
     Word word = Word::kNotAsked;
   };
@@ -113,7 +112,6 @@ class Links {
   std::map<PeerId, Peer> peers_;
   std::size_t count_up_ = 0;
   Duration rest_{};
-  std::size_t own_watches_ = 0;
   bool rests_fit_ = true;  // the links that are up
   std::map<PeerId, Time> doubts_spread_;
   Time running_at_ = kNever;
