@@ -64,6 +64,15 @@ Once each, beside other work on the machine's other cores.
 - **The few guests who resume late** had moved with a waiting control, and their pictures then starved. By our reading, a starved box's renewal queues as a control, behind all that wait for time. It should go ahead, as a still picture does, but a box that lies could then use the room for a failure.
 - **A lull still lets a crowd in.** On one shared core, 593 viewers became 756 within five seconds.
 
+## A saturated server that did not know it
+
+Simulated: the scenario of the overload swarm's seed 26, on seeds 1 to 40. Six never settled. We had put that down to servers that book no time, and **that was wrong**: the three had time enough between them.
+One came out of the slow spell with 260 streams, and stayed saturated beside a peer at 65%. Its timers were 43 ms late, and it sheds only from 50, though its links' frames lay unread for a second.
+After 14 s its links were reset as stuck, and all its streams went to the others at once.
+
+A server now counts unread frames as lag. All 40 seeds settle, with the last gap by 43 s.
+Servers still book no time. A booked limit would refuse newcomers on any machine that others keep busy, and a real server of Friday takes under a tenth of a core.
+
 ## hub-of-two on quiet cores: the door is now too bold
 
 Run once at `8682a436`, on 32 cores with nothing else at work. The old door had admitted about 2,200 of the 8,750. This one admitted 6,750, and the survivor of the kill collapsed.

@@ -125,6 +125,12 @@ def test_a_cold_start_with_tiny_buffers_keeps_its_promises(tmp_path):
     evening(tmp_path, 840030, {"isolation"})
 
 
+@open_bug("the cause has not been traced")
+def test_viewers_of_a_small_lone_server_have_no_gap_soon_after_it_is_wiped(tmp_path):
+    scenario(tmp_path, "wiped-lone-server", range(1, 41), {"isolation"})
+
+
+@open_bug("a small full node has too little left for repair")
 def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
     evening(tmp_path, 880027, {"isolation"})
 

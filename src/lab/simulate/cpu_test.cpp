@@ -114,5 +114,16 @@ INSTANTIATE_TEST_SUITE_P(Seed, OverloadSwarm, testing::Range(1, 17));
 // In these, links fell again and again because their frames lay unread.
 INSTANTIATE_TEST_SUITE_P(OldBug, OverloadSwarm, testing::Values(24, 26, 54));
 
+// In these, one of three servers came out of a slow spell with more streams than it could send.
+TEST(SaturatedServer, ShedsStreamsToItsPeers) {
+  for (const int seed : {1, 7, 14}) {
+    std::string text = draw_overload(26);
+    const std::string drawn = "seed = 26";
+    text.replace(text.find(drawn), drawn.size(), fmt::format("seed = {}", seed));
+    const Scratch scratch;
+    EXPECT_EQ(try_scenario(text, scratch.path()).failure, "") << seed;
+  }
+}
+
 }  // namespace
 }  // namespace kvod::lab::simulate

@@ -27,7 +27,8 @@ void Gauges::advance(Time now, Duration lag, const transport::Links& links) {
   const transport::LinkMeter::Orders orders =
       link_.advance(now, sender_.link_use(), delays_.size());
   disk_.advance(now);
-  cpu_.note_lag(std::max(lag, sender_.lateness(now)));
+  // A saturated server still has short turns, so its timers hide how far behind it is.
+  cpu_.note_lag(std::max({lag, sender_.lateness(now), links.longest_unread()}));
   if (cpu_.is_late()) {
     const sharing::Load load = policy_.load();
     // Servers do not hear each other. If the access nodes are late too, so are the other servers.

@@ -65,6 +65,7 @@ class Links {
   bool is_up(PeerId peer) const;
   bool may_rest(PeerId peer) const { return peers_.at(peer).link.may_rest(); }
   Duration lateness() const { return lateness_.value(); }  // this node's own
+  Duration longest_unread() const { return longest_unread_; }
   Duration patience_with(PeerId peer) const { return peers_.at(peer).link.patience(); }
   // Then it is not this node alone that is short of time.
   bool most_peers_are_late() const;
