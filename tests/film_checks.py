@@ -13,6 +13,8 @@ STOCK = Path(__file__).resolve().parent.parent / "build" / "stock-films"
 # As ingest would encode a film, so that it only has to copy it.
 AS_INGESTED = ("-c:v libx264 -preset faster -crf 20 -g 12 -sc_threshold 0 -bf 0 -pix_fmt yuv420p "
                "-c:a aac -b:a 64k").split()
+# For a cluster in which a viewer of `make_small_film` takes nearly one stream.
+SMALL_STREAMS = "--bitrate-kbps", 380
 
 
 def ffmpeg(*arguments: object) -> bytes:

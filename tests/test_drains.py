@@ -6,7 +6,7 @@ import signal
 import time
 from pathlib import Path
 
-from film_checks import make_small_film
+from film_checks import SMALL_STREAMS, make_small_film
 from harness import Cluster, wait_until
 from machines import MEMBERS, STREAMING, Machines
 from viewing import TITLE, Watcher, sessions
@@ -48,9 +48,10 @@ def test_a_second_removal_waits_for_the_films_that_it_took_from_the_first(tmp_pa
 
 
 def test_an_access_node_is_not_drained_onto_a_peer_without_room(tmp_path):
-    with Cluster(tmp_path / "state") as cluster:
+    with Cluster(tmp_path / "state", *SMALL_STREAMS) as cluster:
         cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 180), "--name", TITLE)
-        Watcher(cluster, 1, Path(os.devnull), "--node", 0)
+        for viewer in 1, 2:
+            Watcher(cluster, viewer, Path(os.devnull), "--node", 0, "--start", 2250 * (viewer - 1))
         cluster.kvod("budget", "access:1", 1)
         assert "no room for its viewers" in cluster.kvod("drain", "access:0", expect=1).stderr
         cluster.kvod("budget", "access:1", 20)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from film_checks import make_small_film
+from film_checks import SMALL_STREAMS, make_small_film
 from harness import Cluster, wait_until
 from viewing import TITLE, Watcher
 
@@ -95,7 +95,7 @@ def test_nine_more_servers_take_no_film_off_the_air_and_copies_go_to_three_racks
 
 
 def test_a_film_in_demand_gets_more_copies_by_itself(tmp_path, film):
-    with Cluster(tmp_path / "state", "--servers", 5) as cluster:
+    with Cluster(tmp_path / "state", "--servers", 5, *SMALL_STREAMS) as cluster:
         cluster.kvod("ingest", film, "--name", TITLE)
         cluster.stop()
         edit(cluster, r"server_streams = .*", "server_streams = 6")

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from film_checks import make_small_film
+from film_checks import SMALL_STREAMS, make_small_film
 from harness import Cluster, wait_until
 from viewing import TITLE, Watcher
 
@@ -121,7 +121,7 @@ def test_a_replaced_title_is_never_played_from_the_old_copy_and_a_new_drive_fill
 
 
 def test_a_node_is_not_drained_while_only_its_flash_can_feed_its_viewers(tmp_path):
-    cluster = Cluster(tmp_path / "state", "--bitrate-kbps", 1000, "--servers", 1)
+    cluster = Cluster(tmp_path / "state", *SMALL_STREAMS, "--servers", 1)
     with cluster:
         cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 20), "--name", TITLE)
     text = cluster.file.read_text()

@@ -129,6 +129,7 @@ Title Library::complete(Title title) const {
   if (const std::optional<Title> listed = find(title.id)) {
     title.subtitles = listed->subtitles;
     title.captions = listed->captions;
+    title.rate_kbps = listed->rate_kbps;
   }
   return title;
 }

@@ -1,6 +1,7 @@
 #include "film/ingest/check.h"
 
 #include <algorithm>
+#include <deque>
 #include <future>
 
 #include "film/ingest/plan/fit.h"

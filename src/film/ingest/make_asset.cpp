@@ -6,8 +6,8 @@
 #include "film/ingest/check.h"
 #include "film/ingest/plan/changes.h"
 #include "film/ingest/play_track.h"
+#include "film/ingest/write/draft.h"
 #include "film/ingest/write/framer.h"
-#include "film/ingest/write/packer.h"
 
 namespace kvod::ingest {
 namespace {
@@ -18,6 +18,7 @@ constexpr double kSecondTryShare = 0.7;
 
 // Roughly how much of the work is done after each step.
 constexpr double kSurveyed = 0.15;
+constexpr double kDrafted = 0.8;
 constexpr double kPacked = 0.9;
 
 using Share = std::function<void(double)>;
@@ -26,16 +27,22 @@ Share between(double from, double to, const Share& whole) {
   return [=](double share) { whole(std::lerp(from, to, share)); };
 }
 
-void pack(const Film& film, const Recipe& recipe, const Title& title, double stream_kbps,
-          const std::filesystem::path& asset, const Share& progress) {
-  media::AssetWriter writer(asset, title.id, title.key);
-  Packer packer(title, recipe, stream_kbps, std::bind_front(&media::AssetWriter::add, &writer));
+// Returns the asset's rate in kbit/s.
+std::uint32_t pack(const Film& film, const Recipe& recipe, const Title& title, double stream_kbps,
+                   const std::filesystem::path& asset, const Share& progress) {
+  Draft draft(recipe);
+  Packer packer(title, recipe, stream_kbps, std::bind_front(&Draft::add, &draft));
   Framer framer(film, recipe);
   while (const std::optional<media::ts::Frame> frame = framer.next()) {
     packer.add(*frame);
-    progress(packer.packed() / film.length);
+    progress(std::lerp(kSurveyed, kDrafted, packer.packed() / film.length));
   }
-  writer.finish(packer.finish());
+  const Timeline timeline = packer.finish();
+  media::AssetWriter writer(asset, title.id, title.key);
+  const std::uint32_t kbps = draft.finish(std::bind_front(&media::AssetWriter::add, &writer),
+                                          between(kDrafted, kPacked, progress));
+  writer.finish(timeline);
+  return kbps;
 }
 
 // Each try has a key of its own, so that no nonce is ever used twice.
@@ -55,7 +62,8 @@ Made follow(const Film& film, const Recipe& recipe, TitleId id, double stream_kb
     title.subtitles.push_back(track);
     made.subtitles.push_back(webvtt);
   }
-  pack(film, recipe, title, stream_kbps, asset, between(kSurveyed, kPacked, progress));
+  title.video = {.width = recipe.format.width, .height = recipe.format.height};
+  title.rate_kbps = pack(film, recipe, title, stream_kbps, asset, progress);
   check_asset(asset, title.key, film, recipe, between(kPacked, 1, progress));
   return made;
 }

@@ -104,9 +104,13 @@ std::set<TitleId> AssetFolder::list() const {
 
 AssetFolder::Condition AssetFolder::condition() const {
   const std::scoped_lock lock(mutex_);
-  double peak_kbps = 0;
-  for (const auto& [title, film] : whole_) peak_kbps = std::max(peak_kbps, film.peak_kbps);
-  return {whole_.size(), withdrawn_, peak_kbps, trouble_};
+  return {whole_.size(), withdrawn_, trouble_};
+}
+
+double AssetFolder::peak_kbps(TitleId title) const {
+  const std::scoped_lock lock(mutex_);
+  const auto film = whole_.find(title);
+  return film == whole_.end() ? 0 : film->second.peak_kbps;
 }
 
 AssetFolder::Census AssetFolder::census() const {

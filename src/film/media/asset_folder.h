@@ -19,8 +19,7 @@ class AssetFolder {
   struct Condition {
     std::size_t films = 0;
     std::uint64_t withdrawn = 0;
-    double peak_kbps = 0;  // of the most demanding film
-    std::string trouble;   // why the disk cannot take a film, if it cannot
+    std::string trouble;  // why the disk cannot take a film, if it cannot
   };
 
   // What lay on one disk at one time.
@@ -49,6 +48,7 @@ class AssetFolder {
   std::vector<std::filesystem::path> files() const;  // of any kind
   Condition condition() const;
   Census census() const;
+  double peak_kbps(TitleId title) const;  // see AssetIndex; 0 unless the film is whole
 
   // The verified block, or null. A film whose block is bad or unreadable is withdrawn at once.
   wire::BlockRef read(wire::BlockName name);

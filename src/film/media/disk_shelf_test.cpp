@@ -104,7 +104,7 @@ TEST_F(DiskShelfTest, AnUploadInProgressSurvivesAScan) {
 }
 
 TEST_F(DiskShelfTest, KnowsTheRateThatItsFilmsNeed) {
-  EXPECT_DOUBLE_EQ(assets->condition().peak_kbps, 2 * (2 + 2 * (4 + 2000)) * 8 / 1000.0);
+  EXPECT_DOUBLE_EQ(assets->peak_kbps(kFilm), 2 * (2 + 2 * (4 + 2000)) * 8 / 1000.0);
 }
 
 TEST_F(DiskShelfTest, GeneratedFilmsAreHeldWhereTheDirectorySays) {

@@ -32,6 +32,7 @@ std::vector<Title> ranked_catalog(const Scenario& scenario, const cluster::Clust
     if (!real) {
       throw Error("{} has not been ingested as {}", scenario.films[i].string(), real_name(i));
     }
+    real->count_in_streams_of(cluster.budgets.bitrate_kbps);
     titles.at(i) = std::move(*real);
   }
   return titles;

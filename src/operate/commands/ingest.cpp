@@ -51,6 +51,7 @@ void print_outcome(const ingest::Request& request, const ingest::Outcome& outcom
                 {"film_id", title.film_id},
                 {"duration_s", title.timeline.length()},
                 {"frames", title.timeline.extent.end},
+                {"rate_kbps", title.rate_kbps},
                 {"audio_tracks", title.audio_tracks.size()},
                 {"languages", title.audio_tracks},
                 {"work", name_of(outcome.work)},

@@ -108,7 +108,10 @@ const char* state_of(const Title& title, const Copies& copies) {
   return title.window.opens > now ? "coming" : "expired";
 }
 
-void print_titles_json(const std::vector<Title>& titles, const CopyReports& reports) {
+OrderedJson describe_side(int pixels) { return pixels > 0 ? OrderedJson(pixels) : OrderedJson(); }
+
+void print_titles_json(const std::vector<Title>& titles, const CopyReports& reports,
+                       double stream_kbps) {
   OrderedJson list = OrderedJson::array();
   for (const Title& title : titles) {
     const Copies copies(reports, title);
@@ -120,6 +123,10 @@ void print_titles_json(const std::vector<Title>& titles, const CopyReports& repo
                     {"duration_s", title.timeline.length()},
                     {"frames", title.timeline.extent.end},
                     {"fps", fps_of(title)},
+                    {"rate_kbps", title.rate_kbps > 0 ? title.rate_kbps : std::lround(stream_kbps)},
+                    {"codec", codec_name(title.video.codec)},
+                    {"width", describe_side(title.video.width)},
+                    {"height", describe_side(title.video.height)},
                     {"audio_tracks", title.audio_tracks},
                     {"audio", describe_audio(title)},
                     {"subtitles", describe_subtitles(title)},
@@ -275,8 +282,13 @@ void add_titles(CLI::App& app) {
     }
     const Directory directory =
         !changed ? catalog.read() : directory_of(*purge ? std::vector<Title>() : *changed, catalog);
-    (*json ? print_titles_json : print_table)(changed ? *changed : list_by_name(directory),
-                                              CopyReports(cluster, catalog, directory));
+    const std::vector<Title> listed = changed ? *changed : list_by_name(directory);
+    const CopyReports reports(cluster, catalog, directory);
+    if (*json) {
+      print_titles_json(listed, reports, cluster.budgets.bitrate_kbps);
+    } else {
+      print_table(listed, reports);
+    }
     for (const std::string& refusal : refusals) fmt::print(stderr, "kvod: {}\n", refusal);
     if (!refusals.empty()) throw CLI::RuntimeError(1);
   });

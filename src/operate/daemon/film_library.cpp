@@ -146,12 +146,19 @@ Troubles FilmLibrary::troubles() const {
                                   "and disks, or else ingest it again ({} lost; see `kvod titles`)",
                                   first_by_name, lost_.size())});
   }
-  if (std::floor(disk.peak_kbps) > bitrate_kbps) {
+  double needed_kbps = 0;
+  for (const TitleId film : assets_.whole_films()) {
+    const Title* title = shell_.directory().find(film);
+    if (title == nullptr) continue;
+    needed_kbps =
+        std::max(needed_kbps, title->rate_kbps > 0 ? title->rate_kbps : assets_.peak_kbps(film));
+  }
+  if (std::floor(needed_kbps) > bitrate_kbps) {
     troubles.push_back(
         {"bitrate_too_low",
          fmt::format(
              "bitrate_kbps is {}, but its films need {:.0f}: raise it, or viewers will stall",
-             bitrate_kbps, std::ceil(disk.peak_kbps))});
+             bitrate_kbps, std::ceil(needed_kbps))});
   }
   return troubles;
 }

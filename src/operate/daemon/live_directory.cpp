@@ -26,6 +26,7 @@ bool expect_the_absent(const Nodes& listed, const Nodes& stored, Nodes& expected
 
 LiveDirectory::LiveDirectory(io::Loop& loop, const cluster::Cluster& cluster)
     : loop_(loop),
+      stream_kbps_(cluster.budgets.bitrate_kbps),
       generated_(cluster::generated_spec(cluster)),
       in_file_(cluster.directory()),
       expected_(in_file_),
@@ -90,6 +91,7 @@ void LiveDirectory::merge(const std::vector<TitleId>& titles) {
     const Title* known = directory_.find(id);
     if (const Title* stored = stored_.find(id)) {
       Title title = *stored;
+      title.count_in_streams_of(stream_kbps_);
       // A generated film is in the store while it is on the air.
       if (const Title* generated = generated_.find(id)) title.rate = generated->rate;
       if (known == nullptr || *known != title) directory_.put(title);

@@ -41,6 +41,7 @@ class LiveDirectory {
   void merge(const std::vector<TitleId>& titles = {});
 
   io::Loop& loop_;
+  double stream_kbps_;
   media::GeneratedCatalog generated_;
   Directory in_file_;
   Directory expected_;

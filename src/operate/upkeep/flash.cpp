@@ -25,7 +25,12 @@ std::vector<cluster::Node> nodes_with_flash(const cluster::Cluster& cluster) {
 }
 
 Directory whole_catalog(const cluster::Cluster& cluster) {
-  Directory directory = store::Catalog(cluster::store_config(cluster)).read();
+  const Directory stored = store::Catalog(cluster::store_config(cluster)).read();
+  Directory directory = stored;
+  for (auto [id, title] : stored.titles()) {
+    title.count_in_streams_of(cluster.budgets.bitrate_kbps);
+    directory.put(title);
+  }
   const media::GeneratedCatalog generated(cluster::generated_spec(cluster));
   for (const Title& title : generated.titles()) directory.put(title);
   return directory;

@@ -21,7 +21,7 @@ void for_each_part(auto& film, const Film& other, const auto& visit) {
 }  // namespace
 
 Edition Edition::of(const Title& title, MasterHash master) {
-  return {.asset = {title.id, title.key},
+  return {.asset = {title.id, title.key, title.rate_kbps, title.video},
           .timeline = title.timeline,
           .audio_tracks = title.audio_tracks,
           .audio_traits = title.audio_traits,
@@ -92,7 +92,9 @@ Title Film::title(const Edition& edition) const {
                .window = window.value,
                .film_id = identity.value.id,
                .aliases = identity.value.aliases,
-               .place_shift = edition.place_shift};
+               .place_shift = edition.place_shift,
+               .rate_kbps = edition.asset.rate_kbps,
+               .video = edition.asset.video};
   joined.protection = protection.value;
   if (!is_latest) joined.about.poster = 0;  // the poster is stored beside the latest edition alone
   if (joined.retired) {

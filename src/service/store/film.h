@@ -40,6 +40,8 @@ inline std::uint32_t lower_half(MasterHash hash) { return static_cast<std::uint3
 struct Asset {
   TitleId id{};
   Key key{};
+  std::uint32_t rate_kbps = 0;  // as in Title, like the next
+  VideoTraits video;
 
   bool operator==(const Asset&) const = default;
 };

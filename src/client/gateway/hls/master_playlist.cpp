@@ -69,10 +69,21 @@ class Namer {
   std::set<std::string> given_;
 };
 
+// No segment is faster. It is never under one stream, since hls.js buffers a number of bytes at
+// the rate that it is told, and the more film it holds, the less is known of its place.
+double peak_streams(const Title& title) {
+  const Seconds segment = Segments(title.timeline).usual_length();
+  const double borrowed = title.rate_kbps > 0 ? Title::kMostBorrowed / segment : 0;
+  return std::max(1.0, to_streams(title.rate) * (1 + borrowed));
+}
+
 class MasterPlaylist {
  public:
   MasterPlaylist(const Title& title, double kbps, std::string_view folder, Start start)
-      : title_(title), bandwidth_(1000 * kbps), folder_(folder), start_(start) {}
+      : title_(title),
+        bandwidth_(1000 * kbps * peak_streams(title)),
+        folder_(folder),
+        start_(start) {}
 
   std::string text() const {
     std::string text = "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-INDEPENDENT-SEGMENTS\n" + start_.tag();

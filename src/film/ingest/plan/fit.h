@@ -1,12 +1,12 @@
 #pragma once
 
-#include <deque>
+#include <span>
 
 #include "base/core/error.h"
 #include "base/core/title.h"
 #include "film/ingest/read/choices.h"
 
-// What a film must be like to travel as one stream.
+// What a film must be like to travel at its rate.
 namespace kvod::ingest {
 
 inline constexpr double kLeastFps = 2;  // so that half a second has a frame
@@ -21,9 +21,9 @@ inline constexpr Seconds kUsualBlock = 0.5;       // a scan at 2x then shows fou
 inline constexpr Seconds kLongestUsualBlock = 1;  // a jump waits for a whole block
 inline constexpr Seconds kLongestBlock = 2;       // a box's lead
 
-// Sizes, in seconds of one stream.
+// Sizes, in seconds of the film's rate.
 inline constexpr Seconds kLargestScanPicture = 1 / 4.2;
-// A box's line carries 0.8 in 100 ms. A block that is longer than this may have its own length.
+// A box's line carries 0.8 in 100 ms. A block that is longer than usual may have that much more.
 inline constexpr Seconds kLargestBlock = 0.7;
 // It is sent from 2 s before it is due, and the rest of that time is for repairs.
 inline constexpr Seconds kLargestLongBlock = 1.5;
@@ -48,18 +48,26 @@ class DoesNotFit : public Error {
   using Error::Error;
 };
 
-// Sees each block's plaintext sizes in turn, and throws DoesNotFit at the first that is too large.
+// Sees each play block's plaintext size in turn, and says whether a rate carries them: a leaky
+// bucket, in which busy scenes borrow from the quiet ones that follow.
 class RateCheck {
  public:
-  RateCheck(const Cadence& cadence, double stream_kbps);
+  RateCheck(const Cadence& cadence, double kbps);
 
-  void add(std::size_t play_bytes, std::size_t scan_bytes);
-  double most_scan_bytes() const { return kLargestScanPicture * bytes_per_s_; }
+  bool add(std::size_t play_bytes);
+  // The same, with the block's scan picture, but it throws DoesNotFit.
+  void require(std::size_t play_bytes, std::size_t scan_bytes);
+  double most_scan_bytes() const { return kLargestScanPicture * bytes_per_s(kbps_); }
 
  private:
-  Cadence cadence_;
-  double bytes_per_s_;
-  std::deque<std::size_t> window_;
+  double most_play_bytes() const;
+
+  Seconds block_length_;
+  double kbps_;
+  Seconds unsent_ = 0;  // when the last block has just been added
 };
+
+// The least whole rate that passes that check, and is no less than the film's mean.
+std::uint32_t least_kbps(const Cadence& cadence, std::span<const std::size_t> play_bytes);
 
 }  // namespace kvod::ingest

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "film/ingest/plan/appetite.h"
 #include "film/media/ts/muxer.h"
 
 namespace kvod::ingest {
@@ -14,18 +15,12 @@ constexpr double kMostAudioShare = 0.25;
 // Beyond this, the picture would suffer more than the sound gains.
 constexpr double kMostShareWithDolby = 0.4;
 constexpr double kLeastVideoKbps = 50;
-constexpr double kLeastBitsPerPixel = 0.03;  // below this, a smaller picture looks better
 
 // What MPEG-TS adds. Each picture and each frame of sound ends with a padded packet.
 constexpr double kPacketPayloadShare = 184.0 / 188;
 constexpr double kKilobitsPerUnit = 1.6;
 constexpr double kSoundFramesPerSecond = 48'000.0 / 1024;
 constexpr double kTablesKbps = 20;
-
-// In seconds of the video's rate. No frame can be larger than the encoder's buffer, so every key
-// frame fits the scan track as it is.
-constexpr Seconds kEncoderBuffer = 0.22;
-static_assert(kEncoderBuffer < kLargestScanPicture);
 
 constexpr Seconds kMostSoundDrift = 0.015;
 
@@ -177,10 +172,12 @@ Recipe transcoding(const Film& film, double stream_kbps, double share) {
     std::swap(upright.width, upright.height);
     upright.pixel_aspect = 1 / upright.pixel_aspect;
   }
-  return {.timeline = timeline,
-          .format = encoded_format(upright, encoding.kbps, fps),
-          .encoding = encoding,
-          .sound = sound};
+  Recipe recipe{.timeline = timeline,
+                .format = encoded_format(upright, encoding.kbps, fps),
+                .encoding = encoding,
+                .sound = sound};
+  recipe.encoding = within_appetite(film, recipe);
+  return recipe;
 }
 
 void share_out_sound(std::vector<Recipe::Sound>& sound, double stream_kbps) {

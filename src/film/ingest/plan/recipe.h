@@ -6,6 +6,13 @@
 
 namespace kvod::ingest {
 
+inline constexpr double kLeastBitsPerPixel = 0.03;  // below this, a smaller picture looks better
+
+// In seconds of the video's rate. No frame can be larger than the encoder's buffer, so at that rate
+// every key frame fits the scan track as it is.
+inline constexpr Seconds kEncoderBuffer = 0.22;
+static_assert(kEncoderBuffer < kLargestScanPicture);
+
 // One way to turn a film into an asset, which is checked against it afterwards.
 struct Recipe {
   struct Encoding {

@@ -190,6 +190,7 @@ void StreamSurveyor::note_picture_packet(const AVPacket& packet) {
   constexpr Seconds kLeap = 1;
   const bool key = (packet.flags & AV_PKT_FLAG_KEY) != 0;
   stream_.pictures.keys.push_back(key);
+  stream_.pictures.sizes.push_back(packet.size);
   if (packet.dts == AV_NOPTS_VALUE || (packet.flags & AV_PKT_FLAG_DISCARD) != 0) return;
   const Seconds time = seconds(packet.dts, source_.time_base);
   if (key && !first_key_) first_key_ = seconds(std::max(packet.pts, packet.dts), source_.time_base);
@@ -255,6 +256,7 @@ void StreamSurveyor::note_first_picture(const AVFrame& frame) {
   } else if (const auto* own = av_frame_get_side_data(&frame, AV_FRAME_DATA_DISPLAYMATRIX)) {
     pictures.turn = turn_of(own->data);
   }
+  pictures.codec = decoder_->codec().codec_id;
   pictures.dolby_vision = has_dolby_vision(source_, frame);
 }
 

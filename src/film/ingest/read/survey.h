@@ -23,6 +23,8 @@ struct Stream {
     std::vector<Scan> scans;                                 // of each frame
     std::vector<std::uint64_t> checksums;                    // of each frame
     std::vector<bool> keys;                                  // whether each packet is a key frame
+    std::vector<std::uint32_t> sizes;                        // of each packet, in bytes
+    AVCodecID codec = AV_CODEC_ID_NONE;
     int held_back = 0;  // the most pictures that a decoder holds, to put B-frames in order
     PictureTags tags;
     AVRational declared_rate{};

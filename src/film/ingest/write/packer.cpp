@@ -4,8 +4,26 @@
 #include "film/media/frames.h"
 
 namespace kvod::ingest {
+namespace {
 
 namespace ts = media::ts;
+
+Bytes pack_alone(const Bytes& frame) { return media::Frames::pack({&frame, 1}); }
+
+}  // namespace
+
+// The encoder keeps to its aim only nearly, and at low rates the tables of MPEG-TS count too.
+Bytes shrunken_scan_block(const ts::Frame& key_frame, const Recipe& recipe, double most_bytes) {
+  Bytes block;
+  for (const double share : {0.85, 0.6, 0.3}) {
+    const ts::Frame smaller{
+        .picture = shrink_key_frame(key_frame.picture, recipe, share * most_bytes),
+        .decoded_early = key_frame.decoded_early};
+    block = pack_alone(Wrapper(recipe.timeline, {}).wrap(smaller).bytes);
+    if (static_cast<double>(block.size()) <= most_bytes) break;
+  }
+  return block;
+}
 
 Packer::Packer(const Title& title, const Recipe& recipe, double stream_kbps, Sink sink,
                BlockIndex first)
@@ -32,22 +50,16 @@ Timeline Packer::finish() {
   return timeline;
 }
 
-// A good master spends much on its key frames. Only a scan, which shows nothing else, needs less.
 Bytes Packer::scan_block(const ts::Frame& key_frame, ByteView wrapped) const {
-  constexpr double kShareAimedAt = 0.85;
-  const auto pack = [](const Bytes& frame) { return media::Frames::pack({&frame, 1}); };
-  Bytes block = pack({wrapped.begin(), wrapped.end()});
+  Bytes block = pack_alone({wrapped.begin(), wrapped.end()});
   const double most = rate_check_.most_scan_bytes();
   if (static_cast<double>(block.size()) <= most || recipe_.encoding) return block;
-  const ts::Frame smaller{
-      .picture = shrink_key_frame(key_frame.picture, recipe_, kShareAimedAt * most),
-      .decoded_early = key_frame.decoded_early};
-  return pack(Wrapper(recipe_.timeline, {}).wrap(smaller).bytes);
+  return shrunken_scan_block(key_frame, recipe_, most);
 }
 
 void Packer::close_block() {
   const Bytes play = media::Frames::pack(block_);
-  rate_check_.add(play.size(), scan_block_.size());
+  rate_check_.require(play.size(), scan_block_.size());
   sink_(play, scan_block_);
   block_.clear();
 }

@@ -5,6 +5,11 @@
 
 namespace kvod::ingest {
 
+// A good master spends much on its key frames. Only a scan, which shows nothing else, needs less.
+// The block is larger than `most_bytes` only if the encoder can do no better.
+Bytes shrunken_scan_block(const media::ts::Frame& key_frame, const Recipe& recipe,
+                          double most_bytes);
+
 // Packs frames into the blocks of an asset. It trusts neither the source nor the encoder: `add` and
 // `finish` throw DoesNotFit at the first frame or block that breaks a rule in fit.h.
 class Packer {

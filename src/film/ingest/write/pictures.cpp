@@ -182,7 +182,7 @@ Bytes shrink_key_frame(ByteView picture, const Recipe& recipe, double bytes) {
   std::vector<av::Owned<AVFrame>> frames = decoder.decode(picture, 0);
   std::ranges::move(decoder.drain(), std::back_inserter(frames));
   if (frames.size() != 1) throw DoesNotFit("one of its key frames does not decode");
-  const double kbit = bytes / bytes_per_s(1);
+  const double kbit = std::max(1.0, bytes / bytes_per_s(1));
   const av::Owned<AVCodecContext> encoder = open_x264(
       recipe, "veryfast",
       fmt::format("threads=1:keyint=1:rc-lookahead=0:vbv-maxrate={:.0f}:vbv-bufsize={:.0f}", kbit,

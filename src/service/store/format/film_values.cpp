@@ -12,6 +12,8 @@ namespace {
 void write_edition(const Edition& edition, stored::Edition& out) {
   out.set_id(raw(edition.asset.id));
   out.set_key(edition.asset.key.data(), edition.asset.key.size());
+  out.set_rate_kbps(edition.asset.rate_kbps);
+  if (edition.asset.video != VideoTraits{}) edition.asset.video.write(*out.mutable_video());
   out.set_frames(edition.timeline.extent.end);
   out.set_frames_per_block(edition.timeline.frames_per_block);
   out.set_rate_num(edition.timeline.rate_num);
@@ -127,7 +129,9 @@ Protection read_protection(const stored::Protection& in) {
 
 Edition read_edition(const stored::Edition& in) {
   Edition edition{
-      .asset = {TitleId{in.id()}},
+      .asset = {.id = TitleId{in.id()},
+                .rate_kbps = in.rate_kbps(),
+                .video = VideoTraits::read(in.video())},
       .timeline = {{in.frames_per_block(), in.rate_num(), in.rate_den()}, {.end = in.frames()}},
       .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
       .captions = {in.cea608(), in.cea708()},
