@@ -168,7 +168,7 @@ def test_hdr_has_one_curve_whatever_the_peaks_of_its_reels(bench):
         f"bframes=0:transfer=smpte2084:colorprim=bt2020:max-cll={peak},0"))
         for peak in (250, 0, 4000)]
     film = make(bench / "a.mp4", "-r", 25, "-i", join(bench / "a.hevc", *reels), "-c", "copy")
-    levels = [picture[0] for picture in greys(bench.ingest(film), 1, 1)]
+    levels = [picture[0] for picture in greys(bench.ingest(film, "--codec", "h264"), 1, 1)]
     assert len(levels) == 30 and 160 < min(levels) and max(levels) <= min(levels) + 1
 
 

@@ -7,6 +7,7 @@ It is never to be made again.
 import json
 import subprocess
 
+from film_checks import make_small_film
 from harness import ROOT, Cluster, wait_until
 from machines import Machines
 from viewing import FPS, FRAMES, TITLE, Watcher, decode_numbers, ingest_counter_film, runs_of, token
@@ -52,6 +53,15 @@ def test_a_released_box_plays_moves_and_saves(tmp_path):
         assert switch_on(peer).wait(30) == 0
         assert place().items() >= {"screen": 1, "finished": True}.items()
         cluster.switch_off(*cluster.running)
+
+
+def test_a_released_box_is_told_that_it_cannot_play_hevc(tmp_path):
+    with Cluster(tmp_path / "state") as cluster:
+        cluster.kvod("ingest", "--codec", "hevc", make_small_film(tmp_path / "new.mp4", 1))
+        box = subprocess.run(
+            [BOX, *cluster.status("access:0")["address"].split(":"), token(cluster, 1), "new"],
+            capture_output=True, text=True, timeout=60)
+    assert box.returncode != 0 and "HEVC, which this player cannot show" in box.stderr
 
 
 def test_the_places_and_bookmarks_that_it_stored_open_whole(tmp_path):

@@ -43,6 +43,7 @@ Title title_of(const wire::Description& description) {
     title.timeline.extent.live_since.emplace(
         std::chrono::milliseconds(description.live_since_ms()));
   }
+  title.video = VideoTraits::read(description.video());
   title.retired = description.retired();
   if (description.is_protected()) title.protection.emplace();
   if (description.rate_streams() > 0) {
@@ -180,7 +181,7 @@ class Box::Impl {
     if (playback_) playback_->advance(now);
     ask_again_if_missed(now);
     if (!inquiry_) return;
-    if (const auto failure = inquiry_->advance(now, uplink_)) {
+    if (const auto failure = inquiry_->advance(now, uplink_, options_)) {
       refuse(now, failure->code, failure->reason);
     }
   }

@@ -54,6 +54,7 @@ struct Options {
   // All the time for which the owner's clock has stood still. Null if it never does.
   std::function<Duration()> time_asleep = time_suspended;
   std::optional<Rate> line;  // what its line carries, if that is more than the usual 8 streams
+  VideoSupport video;        // a title that needs more is refused at the opening
 };
 
 // How a viewing goes on in a new session, in this box or in another with the same screen's token.

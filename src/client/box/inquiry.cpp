@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "client/box/box.h"
 #include "protocol/wire/location.h"
 
 namespace kvod::box {
@@ -80,13 +81,18 @@ std::optional<Inquiry::Answer> Inquiry::take_answer(Time now) {
 }
 
 // After its first tries it takes the nodes in turn, so that many dead ones cannot use up its time.
-std::optional<Inquiry::Failure> Inquiry::advance(Time now, Uplink& uplink) {
+std::optional<Inquiry::Failure> Inquiry::advance(Time now, Uplink& uplink, const Options& options) {
   if (now >= give_up_at_) return failure_;
   if (now < next_) return std::nullopt;
   wire::FromBox message;
   message.mutable_describe()->set_title(title_);
   message.mutable_describe()->set_id(raw(id_));
   message.mutable_describe()->set_plays_live(true);
+  wire::Describe::Abilities& abilities = *message.mutable_describe()->mutable_abilities();
+  abilities.set_hevc(options.video.hevc);
+  abilities.set_uhd(options.video.uhd);
+  abilities.set_hdr(options.video.hdr);
+  abilities.set_buffer_s(static_cast<float>(options.buffer));
   const std::size_t turn = std::max(++tries_, kTriesForHome) - kTriesForHome;
   uplink.send(nodes_[turn % nodes_.size()], message);
   next_ = now + std::clamp((now - began_) / 16, kRepeat, kSlowRepeat);
@@ -104,6 +110,8 @@ Refusal refusal_of(wire::RefusalCode code) {
       return Refusal::kNotAllowed;
     case wire::KEY_WITHDRAWN:
       return Refusal::kTokenRejected;
+    case wire::CANNOT_PLAY:
+      return Refusal::kCannotPlay;
     case wire::BLOCKED:
       return Refusal::kBlocked;
     case wire::DISPLACED:

@@ -7,6 +7,8 @@
 
 namespace kvod::box {
 
+struct Options;
+
 // An opening until its title is described: asks one node after another, and knows when to give up.
 class Inquiry {
  public:
@@ -31,7 +33,7 @@ class Inquiry {
   void receive(Time now, Answer answer);
   std::optional<Answer> take_answer(Time now);
   // Why the opening has failed, if it has.
-  std::optional<Failure> advance(Time now, Uplink& uplink);
+  std::optional<Failure> advance(Time now, Uplink& uplink, const Options& options);
   Time deadline() const { return std::min({next_, believe_at_, give_up_at_}); }
 
   const std::string& title() const { return title_; }

@@ -61,16 +61,18 @@ void Conditioner::break_clock() {
   reference_.reset();
 }
 
-void Conditioner::end_sequence() {
-  // A PES packet with no timestamp, and in it H.264's "end of sequence".
-  constexpr std::array<std::uint8_t, 13> kEnd{0, 0, 1, 0xE0, 0, 7, 0x80, 0, 0, 0, 0, 1, 0x0A};
+void Conditioner::end_sequence(VideoCodec codec) {
   if (!reference_) return;
+  // A PES packet with no timestamp, and in it the codec's "end of sequence".
+  const Bytes end = codec == VideoCodec::kHevc
+                        ? Bytes{0, 0, 1, 0xE0, 0, 8, 0x80, 0, 0, 0, 0, 1, 0x48, 1}
+                        : Bytes{0, 0, 1, 0xE0, 0, 7, 0x80, 0, 0, 0, 0, 1, 0x0A};
   Bytes packet(ts::kPacketBytes, 0xFF);
   ts::write_header(packet.data(), ts::kUnitStart | clock_pid_,
                    ts::kHasAdaptation | ts::kHasPayload);
-  packet[ts::kHeaderBytes] = ts::kPacketBytes - kFlags - kEnd.size();
+  packet[ts::kHeaderBytes] = ts::kPacketBytes - kFlags - end.size();
   packet[kFlags] = 0;
-  std::ranges::copy(kEnd, packet.end() - kEnd.size());
+  std::ranges::copy(end, packet.end() - std::ssize(end));
   write(packet);
 }
 

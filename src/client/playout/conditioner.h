@@ -21,7 +21,7 @@ class Conditioner {
   // The next clock reference does not follow from the last.
   void break_clock();
   // Closes the last picture's packet, which has no length. A key frame must come next.
-  void end_sequence();
+  void end_sequence(VideoCodec codec);
 
   Bytes take() { return std::exchange(written_, {}); }
 

@@ -51,20 +51,26 @@ Bytes encode_silence(ts::SoundFormat format) {
 }
 
 // Neighboring key frames must differ in their idr_pic_id, which x264 alternates.
-std::array<Bytes, 2> encode_slate(const PictureShape& shape) {
-  const av::Owned<AVCodecContext> encoder(
-      avcodec_alloc_context3(avcodec_find_encoder_by_name("libx264")));
-  encoder->pix_fmt = AV_PIX_FMT_YUV420P;
+std::array<Bytes, 2> encode_slate(const VideoTraits& like, const PictureShape& shape) {
+  const av::Owned<AVCodecContext> encoder = ts::make_encoder(like.codec);
+  const av::Owned<AVFrame> frame = ts::draw_slate(shape.width, shape.height, like);
+  encoder->pix_fmt = static_cast<AVPixelFormat>(frame->format);
+  if (like.range != DynamicRange::kSdr) {
+    encoder->color_primaries = AVCOL_PRI_BT2020;
+    encoder->colorspace = AVCOL_SPC_BT2020_NCL;
+    encoder->color_trc =
+        like.range == DynamicRange::kPq ? AVCOL_TRC_SMPTE2084 : AVCOL_TRC_ARIB_STD_B67;
+  }
   encoder->width = shape.width;
   encoder->height = shape.height;
   encoder->sample_aspect_ratio = {shape.pixel_aspect.first, shape.pixel_aspect.second};
   encoder->time_base = {1, 25};
-  encoder->gop_size = 1;
   encoder->thread_count = 1;
-  av::Options options{{"preset", "veryfast"}, {"tune", "zerolatency"}};
-  av::check(avcodec_open2(encoder.get(), nullptr, options.get()), "open the slate's encoder");
+  ts::open_encoder(*encoder, {{"preset", "veryfast"}, {"tune", "zerolatency"}, {"forced-idr", "1"}},
+                   "bframes=0");
 
-  const av::Owned<AVFrame> frame = ts::draw_slate(shape.width, shape.height);
+  // With groups of one picture, x265 would name a profile that few decoders take.
+  frame->pict_type = AV_PICTURE_TYPE_I;
   const av::Owned<AVPacket> packet(av_packet_alloc());
   std::array<Bytes, 2> pictures;
   frame->pts = 0;
@@ -88,23 +94,24 @@ ByteView silent_frame(ts::SoundFormat format) {
   return frame;
 }
 
-PictureShape PictureShape::of(ByteView key_frame) {
+PictureShape PictureShape::of(ByteView key_frame, VideoCodec codec) {
   const av::Owned<AVCodecContext> decoder(
-      avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)));
-  av::check(avcodec_open2(decoder.get(), nullptr, nullptr), "open the H.264 decoder");
+      avcodec_alloc_context3(avcodec_find_decoder(ts::codec_id_of(codec))));
+  av::check(avcodec_open2(decoder.get(), nullptr, nullptr), "open a decoder");
   const int sent = avcodec_send_packet(decoder.get(), av::to_packet(key_frame).get());
   if (sent < 0 || decoder->width == 0) return {};
   const AVRational aspect = decoder->sample_aspect_ratio;
-  // x264 takes only even sizes, as does every film's own 4:2:0.
+  // The encoders take only even sizes, as does every film's own 4:2:0.
   return {FFALIGN(decoder->width, 2), FFALIGN(decoder->height, 2), {aspect.num, aspect.den}};
 }
 
-ByteView slate_picture(std::int64_t number, const PictureShape& shape) {
+ByteView slate_picture(std::int64_t number, const VideoTraits& like, const PictureShape& shape) {
   static std::mutex mutex;
-  static std::map<PictureShape, std::array<Bytes, 2>> slates;
+  static std::map<std::tuple<VideoCodec, bool, DynamicRange, PictureShape>, std::array<Bytes, 2>>
+      slates;
   const std::scoped_lock lock(mutex);
-  std::array<Bytes, 2>& pictures = slates[shape];
-  if (pictures[0].empty()) pictures = encode_slate(shape);
+  std::array<Bytes, 2>& pictures = slates[{like.codec, like.ten_bits, like.range, shape}];
+  if (pictures[0].empty()) pictures = encode_slate(like, shape);
   return pictures.at(number % 2);
 }
 

@@ -15,12 +15,14 @@ struct PictureShape {
   int height = 360;
   std::pair<int, int> pixel_aspect{0, 1};  // not stated
 
-  // That of an H.264 key frame, or the default if it cannot be decoded.
-  static PictureShape of(ByteView key_frame);
+  // That of a key frame, or the default if it cannot be decoded.
+  static PictureShape of(ByteView key_frame, VideoCodec codec = VideoCodec::kH264);
   auto operator<=>(const PictureShape&) const = default;
 };
 
-// An H.264 key frame that reads "FILM MISSING". Successive pictures need successive numbers.
-ByteView slate_picture(std::int64_t number, const PictureShape& shape = {});
+// A key frame that reads "FILM MISSING", in the codec, depth and range of `like`. Successive
+// pictures need successive numbers.
+ByteView slate_picture(std::int64_t number, const VideoTraits& like = {},
+                       const PictureShape& shape = {});
 
 }  // namespace kvod::playout

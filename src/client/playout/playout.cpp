@@ -70,7 +70,7 @@ class Playout::Impl {
   Bytes show_slate(FrameIndex frames) {
     break_off();
     while (frames-- > 0) {
-      write_picture(slate_picture(slate_pictures_++), 0);
+      write_picture(slate_picture(slate_pictures_++, title_.video), 0);
       advance(title_.timeline.time_of(1));
     }
     return take();
@@ -84,7 +84,7 @@ class Playout::Impl {
   Bytes finish() {
     break_off();
     conditioner_.add(muxer_->take());
-    conditioner_.end_sequence();
+    conditioner_.end_sequence(title_.video.codec);
     return take();
   }
 
@@ -104,7 +104,7 @@ class Playout::Impl {
     const std::vector<ts::AudioStream> streams = ts::audio_streams_of(title_);
     const auto chosen = std::span(streams).subspan(options_.audio_track, streams.empty() ? 0 : 1);
     soundtrack_.reset();
-    muxer_.emplace(chosen, tables_version_);
+    muxer_.emplace(chosen, title_.video.codec, tables_version_);
     if (!chosen.empty()) soundtrack_.emplace(*muxer_, chosen[0].traits.codec, clock_);
   }
 
@@ -161,7 +161,7 @@ class Playout::Impl {
     } else if (const std::size_t left = frames_.size() - place; left <= lead_in_.size()) {
       write_picture(lead_in_[lead_in_.size() - left], 0);
     } else if (options_.splice == Splice::kLossless) {
-      if (!reencoder_) reencoder_.emplace(timeline, frames_);
+      if (!reencoder_) reencoder_.emplace(timeline, title_.video.codec, frames_);
       write_picture(reencoder_->convert(place, raw_pictures_++), 0);
     } else {
       return advance(timeline.time_of(1));
@@ -236,9 +236,10 @@ class Playout::Impl {
   std::optional<ScanPicture> last_scan_picture_;
 };
 
-std::vector<Bytes> encode_lead_in(const Timeline& timeline, ByteView block, FrameIndex frame) {
+std::vector<Bytes> encode_lead_in(const Title& title, ByteView block, FrameIndex frame) {
   const std::vector<ts::Frame> frames = ts::unwrap_block(block);
-  return Reencoder(timeline, frames).compress_from(frame % timeline.frames_per_block, block.size());
+  return Reencoder(title.timeline, title.video.codec, frames)
+      .compress_from(frame % title.timeline.frames_per_block, block.size());
 }
 
 Playout::Playout(const Title& title, Options options)

@@ -21,11 +21,11 @@ struct Options {
 
 // Pictures with which play can start at that frame of the block, for `Playout::lead_in`. They take
 // about a tenth of a second to make at 1080p, on any thread. Throws Error if it is not real video.
-std::vector<Bytes> encode_lead_in(const Timeline& timeline, ByteView block, FrameIndex frame);
+std::vector<Bytes> encode_lead_in(const Title& title, ByteView block, FrameIndex frame);
 
-// Joins what a box presents into one MPEG-TS of H.264 and one audio track, for a player that cannot
-// splice. Its clock does not jump: a pause or a seek takes no time, and scans are silent. Needs
-// box::Options::keep_bytes. A lossless splice takes tens of milliseconds.
+// Joins what a box presents into one MPEG-TS of pictures and one audio track, for a player that
+// cannot splice. Its clock does not jump: a pause or a seek takes no time, and scans are silent.
+// Needs box::Options::keep_bytes. A lossless splice takes tens of milliseconds.
 class Playout {
  public:
   // Throws UsageError if the title has audio tracks but not that one.

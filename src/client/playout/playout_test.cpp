@@ -182,7 +182,7 @@ TEST_P(PlayoutTest, ALeadInStartsAtAnyFrameAndThePicturesAreExactFromTheNextKeyF
   Playout playout(title, {.splice = Splice::kHold});
   for (FrameIndex first = 25; first < 36; ++first) {
     playout.restart(playout.clock());
-    playout.lead_in(encode_lead_in(title.timeline, *block(wire::Track::kPlay, first), first));
+    playout.lead_in(encode_lead_in(title, *block(wire::Track::kPlay, first), first));
     play(playout, first, 48);
   }
   const Strings film = picture_checksums(folder / "whole.ts");

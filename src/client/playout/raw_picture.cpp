@@ -1,72 +1,24 @@
 #include "client/playout/raw_picture.h"
 
 #include <algorithm>
-#include <bit>
+
+#include "client/playout/usability.h"
 
 // Field names and section numbers are those of ITU-T H.264.
 namespace kvod::playout {
 namespace {
 
+using media::ts::H264Nal;
+using media::ts::NalWriter;
+
 constexpr int kMacroblock = 16;
-
-// Appends one NAL unit in Annex B.
-class NalWriter {
- public:
-  enum Header : std::uint8_t { kIdrSlice = 0x65, kSps = 0x67, kPps = 0x68 };
-
-  NalWriter(Bytes& out, Header header) : out_(out) { out.insert(out.end(), {0, 0, 0, 1, header}); }
-
-  void bits(int count, std::uint32_t value) {
-    while (count-- > 0) {
-      pending_ = pending_ << 1 | (value >> count & 1);
-      if (++pending_bits_ < 8) continue;
-      byte(pending_);
-      pending_bits_ = 0;
-    }
-  }
-  void flag(bool value) { bits(1, value ? 1 : 0); }
-  void golomb(std::uint32_t value) { bits(2 * std::bit_width(value + 1) - 1, value + 1); }
-  void align() { bits((8 - pending_bits_) % 8, 0); }
-  void finish() {
-    flag(true);
-    align();
-  }
-
-  // Breaks up anything that would look like a start code (7.4.1).
-  void byte(std::uint8_t value) {
-    if (zeros_ == 2 && value <= 3) {
-      out_.push_back(3);
-      zeros_ = 0;
-    }
-    out_.push_back(value);
-    zeros_ = value == 0 ? zeros_ + 1 : 0;
-  }
-
- private:
-  Bytes& out_;
-  std::uint8_t pending_ = 0;
-  int pending_bits_ = 0;
-  int zeros_ = 0;
-};
 
 int macroblocks(int pixels) { return (pixels + kMacroblock - 1) / kMacroblock; }
 
-// E.1.1. It repeats what the film's own says, or a player would change shape or color here.
+// E.1.1.
 void write_usability(NalWriter& nal, const AVFrame& frame, AVRational frame_rate) {
-  nal.flag(true);    // aspect_ratio_info_present_flag
-  nal.bits(8, 255);  // Extended_SAR
-  nal.bits(16, frame.sample_aspect_ratio.num);
-  nal.bits(16, frame.sample_aspect_ratio.den);
-  nal.flag(false);  // overscan_info_present_flag
-  nal.flag(true);   // video_signal_type_present_flag
-  nal.bits(3, 5);   // video_format: unspecified
-  nal.flag(frame.color_range == AVCOL_RANGE_JPEG);
-  nal.flag(true);  // colour_description_present_flag
-  nal.bits(8, frame.color_primaries);
-  nal.bits(8, frame.color_trc);
-  nal.bits(8, frame.colorspace);
-  nal.flag(false);  // chroma_loc_info_present_flag
-  nal.flag(true);   // timing_info_present_flag; a tick is half a frame
+  write_shape_and_colours(nal, frame);
+  nal.flag(true);  // timing_info_present_flag; a tick is half a frame
   nal.bits(32, frame_rate.den);
   nal.bits(32, 2 * frame_rate.num);
   nal.bits(5, 0);  // no fixed rate, HRD, picture structure or restrictions
@@ -74,7 +26,7 @@ void write_usability(NalWriter& nal, const AVFrame& frame, AVRational frame_rate
 
 // 7.3.2.1.1
 void write_sequence(Bytes& out, const AVFrame& frame, AVRational frame_rate) {
-  NalWriter nal(out, NalWriter::kSps);
+  NalWriter nal(out, H264Nal::kSps);
   nal.bits(24, 0x640034);  // High profile, level 5.2
   nal.golomb(0);           // seq_parameter_set_id
   nal.golomb(1);           // chroma_format_idc: 4:2:0
@@ -101,14 +53,10 @@ void write_sequence(Bytes& out, const AVFrame& frame, AVRational frame_rate) {
 
 // 7.3.2.2. Every field is zero: with uncompressed macroblocks even the deblocking filter is idle.
 void write_parameters(Bytes& out) {
-  NalWriter nal(out, NalWriter::kPps);
-  const auto zeros = [&nal](int numbers, int bits) {
-    for (int i = 0; i < numbers; ++i) nal.golomb(0);
-    nal.bits(bits, 0);
-  };
-  zeros(2, 2);  // the ids; CAVLC, and no field order
-  zeros(3, 3);  // slice groups and references; no weighting
-  zeros(3, 3);  // quantizers; no deblocking control, constraint or redundancy
+  NalWriter nal(out, H264Nal::kPps);
+  nal.zeros(2, 2);  // the ids; CAVLC, and no field order
+  nal.zeros(3, 3);  // slice groups and references; no weighting
+  nal.zeros(3, 3);  // quantizers; no deblocking control, constraint or redundancy
   nal.finish();
 }
 
@@ -131,7 +79,7 @@ void write_macroblock(NalWriter& nal, const AVFrame& frame, int column, int row)
 
 // 7.3.3
 void write_slice(Bytes& out, const AVFrame& frame, std::int64_t number) {
-  NalWriter nal(out, NalWriter::kIdrSlice);
+  NalWriter nal(out, H264Nal::kIdr);
   nal.golomb(0);               // first_mb_in_slice
   nal.golomb(7);               // slice_type: I
   nal.golomb(0);               // pic_parameter_set_id

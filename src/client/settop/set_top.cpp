@@ -27,7 +27,8 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .owner_proves_play = options.owner_proves_play,
           .waits_at_end = options.waits_at_end,
           .takes_no_newcomer = options.takes_no_newcomer,
-          .passes_film_on_clear = options.passes_film_on_clear};
+          .passes_film_on_clear = options.passes_film_on_clear,
+          .video = options.video};
 }
 
 std::unique_ptr<wire::Network> emulate(const std::optional<line::Impairment>& impairment,

@@ -31,6 +31,7 @@ class SetTop {
     // If set, it takes each block of play as it arrives, and the screen is shown runs with no
     // bytes. All such boxes of one Udp must have the same film, for they take turns to receive it.
     std::shared_ptr<BlockStore> block_store;
+    VideoSupport video = VideoSupport::all();  // a stock player says itself what it cannot decode
   };
 
   SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options, Screen& screen);

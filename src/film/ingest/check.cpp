@@ -37,7 +37,7 @@ void check_pictures(const std::vector<ts::Frame>& frames, FrameIndex first, cons
   const auto check = [&](const StrictDecoder::Frames& pictures) {
     for (const auto& picture : pictures) check_picture(*picture, number++, film, recipe);
   };
-  StrictDecoder decoder(AV_CODEC_ID_H264);
+  StrictDecoder decoder(ts::codec_id_of(recipe.codec));
   for (const ts::Frame& frame : frames) {
     check(decoder.decode(frame.picture, first + static_cast<FrameIndex>(frame.shown_as)));
   }

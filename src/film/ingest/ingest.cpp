@@ -126,7 +126,7 @@ class Job {
     const Receipt then = Receipt::of(id, catalog_);
     return std::ranges::none_of(film.editions, is_rejected_remake) &&
            (edition.ingest_revision < kIngestRevision || then.keys != request_.mark_of_keys ||
-            then.stream_kbps > request_.limits.stream_kbps);
+            then.stream_kbps > request_.limits.most_kbps());
   }
 
   // Decides again at the moment of writing, by the film as it is then.
@@ -229,7 +229,7 @@ class Job {
               .introduce(submission_.asset, action.film.key, deliver, submission_.guide.poster())
               .title();
     };
-    const Receipt receipt{Receipt::stamp_of(source_), request_.mark_of_keys, limits.stream_kbps,
+    const Receipt receipt{Receipt::stamp_of(source_), request_.mark_of_keys, limits.most_kbps(),
                           submission_.master};
     publish(submission_.asset, submission_.claim(), asset.path(),
             {made.subtitles, receipt.encode()}, list, catalog_, cluster_);

@@ -28,10 +28,10 @@ Share between(double from, double to, const Share& whole) {
 }
 
 // Returns the asset's rate in kbit/s.
-std::uint32_t pack(const Film& film, const Recipe& recipe, const Title& title, double stream_kbps,
+std::uint32_t pack(const Film& film, const Recipe& recipe, const Title& title,
                    const std::filesystem::path& asset, const Share& progress) {
   Draft draft(recipe);
-  Packer packer(title, recipe, stream_kbps, std::bind_front(&Draft::add, &draft));
+  Packer packer(title, recipe, recipe.most_kbps, std::bind_front(&Draft::add, &draft));
   Framer framer(film, recipe);
   while (const std::optional<media::ts::Frame> frame = framer.next()) {
     packer.add(*frame);
@@ -46,8 +46,8 @@ std::uint32_t pack(const Film& film, const Recipe& recipe, const Title& title, d
 }
 
 // Each try has a key of its own, so that no nonce is ever used twice.
-Made follow(const Film& film, const Recipe& recipe, TitleId id, double stream_kbps,
-            const std::filesystem::path& asset, const Share& progress) {
+Made follow(const Film& film, const Recipe& recipe, TitleId id, const std::filesystem::path& asset,
+            const Share& progress) {
   Made made{.title = {.id = id, .timeline = recipe.timeline},
             .changes = list_changes(film, recipe)};
   Title& title = made.title;
@@ -62,19 +62,29 @@ Made follow(const Film& film, const Recipe& recipe, TitleId id, double stream_kb
     title.subtitles.push_back(track);
     made.subtitles.push_back(webvtt);
   }
-  title.video = {.width = recipe.format.width, .height = recipe.format.height};
-  title.rate_kbps = pack(film, recipe, title, stream_kbps, asset, progress);
+  title.video = recipe.video();
+  title.rate_kbps = pack(film, recipe, title, asset, progress);
   check_asset(asset, title.key, film, recipe, between(kPacked, 1, progress));
   return made;
 }
 
-Made transcode(const Film& film, TitleId id, double stream_kbps, const std::filesystem::path& asset,
-               const Share& progress) {
+Made transcode(const Film& film, TitleId id, const Limits& limits,
+               const std::filesystem::path& asset, const Share& progress) {
   try {
-    return follow(film, transcoding(film, stream_kbps, 1), id, stream_kbps, asset, progress);
+    return follow(film, transcoding(film, limits, 1), id, asset, progress);
   } catch (const DoesNotFit&) {
-    return follow(film, transcoding(film, stream_kbps, kSecondTryShare), id, stream_kbps, asset,
-                  progress);
+    return follow(film, transcoding(film, limits, kSecondTryShare), id, asset, progress);
+  }
+}
+
+Made copy_or_transcode(const Film& film, TitleId id, const Limits& limits,
+                       const std::filesystem::path& asset, const Share& progress) {
+  try {
+    return follow(film, copying(film, limits), id, asset, progress);
+  } catch (const DoesNotFit& reason) {
+    Made made = transcode(film, id, limits, asset, progress);
+    made.why_transcoded = reason.what();
+    return made;
   }
 }
 
@@ -105,23 +115,29 @@ Made make_asset(const Source& source, TitleId id, Limits limits, const std::file
                 const Progress& progress) {
   const Share share = [&](double done) { progress(done * source.estimated_length.value_or(0)); };
   limits.stream_kbps = std::min(limits.stream_kbps, std::floor(kMostKbps));
+  limits.max_kbps = std::min(limits.most_kbps(), std::floor(kMostKbps));
   Survey found = survey(source, between(0, kSurveyed, share));
   Film film = find_film(found, limits.choices);
   if (limits.run_time) require_run_time(film, *limits.run_time);
   if (limits.forerunner) keep_rate_of(*limits.forerunner, film);
-  try {
-    return follow(film, copying(film, limits), id, limits.stream_kbps, asset, share);
-  } catch (const DoesNotFit& reason) {
-    Made made = transcode(film, id, limits.stream_kbps, asset, share);
-    made.why_transcoded = reason.what();
-    return made;
+  Made made = copy_or_transcode(film, id, limits, asset, share);
+  const Title& title = made.title;
+  if (!VideoSupport{}.lacks_for(title.video).empty() ||
+      title.rate_kbps > std::ceil(limits.stream_kbps)) {
+    made.changes.push_back(fmt::format(
+        "it is {} at {}x{} in {} and {} kbit/s, which not every box or browser can play; "
+        "--codec h264 makes it for all",
+        codec_name(title.video.codec), title.video.width, title.video.height,
+        range_name(title.video.range), title.rate_kbps));
   }
+  return made;
 }
 
 void export_asset(const std::filesystem::path& asset, const Title& title, std::ostream& out) {
   const PlayTrack blocks(asset, title.key);
   const std::vector<media::ts::AudioStream> streams = media::ts::audio_streams_of(title);
-  Wrapper without_twins(title.timeline, std::span(streams).first(title.audio_tracks.size()));
+  Wrapper without_twins(title.timeline, std::span(streams).first(title.audio_tracks.size()), 0,
+                        title.video.codec);
   const auto write = [&](ByteView bytes) {
     out.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
   };

@@ -228,6 +228,7 @@ class Viewer::State {
         .opens_blocks = verifies_,
         .time_asleep = nullptr,
         .line = from_streams(spec_.plant.line_streams)};
+    options.video = VideoSupport::all();
     return options;
   }
 

@@ -90,6 +90,7 @@ struct Budgets {
   double access_streams = 4200;
   Seconds synch_buffer_s = 183'000;
   Seconds box_buffer_s = 44;
+  std::optional<double> max_bitrate_kbps;  // of one title, if that is not one stream
 
   bool operator==(const Budgets&) const = default;
 

@@ -35,6 +35,10 @@ std::uint64_t read_seed(Table& table) {
 Budgets read_budgets(Table table) {
   Budgets budgets;
   budgets.bitrate_kbps = table.number("bitrate_kbps", 1, 100'000, budgets.bitrate_kbps);
+  if (const double most = table.number("max_bitrate_kbps", 1, 100'000, budgets.bitrate_kbps);
+      most != budgets.bitrate_kbps) {
+    budgets.max_bitrate_kbps = most;
+  }
   budgets.server_streams = table.number("server_streams", Budgets::kFewestStreams,
                                         Budgets::kMostStreams, budgets.server_streams);
   budgets.access_streams = table.number("access_streams", Budgets::kFewestStreams,

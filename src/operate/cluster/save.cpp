@@ -18,11 +18,13 @@ std::string path_text(const Cluster& cluster, const fs::path& path) {
 }
 
 toml::table to_toml(const Budgets& budgets) {
-  return toml::table{{"bitrate_kbps", budgets.bitrate_kbps},
-                     {"server_streams", budgets.server_streams},
-                     {"access_streams", budgets.access_streams},
-                     {"synch_buffer_s", budgets.synch_buffer_s},
-                     {"box_buffer_s", budgets.box_buffer_s}};
+  toml::table table{{"bitrate_kbps", budgets.bitrate_kbps},
+                    {"server_streams", budgets.server_streams},
+                    {"access_streams", budgets.access_streams},
+                    {"synch_buffer_s", budgets.synch_buffer_s},
+                    {"box_buffer_s", budgets.box_buffer_s}};
+  if (budgets.max_bitrate_kbps) table.insert("max_bitrate_kbps", *budgets.max_bitrate_kbps);
+  return table;
 }
 
 toml::table to_toml(const Hop& hop) {

@@ -32,7 +32,7 @@ struct IngestOptions {
   bool disks_gone = false;
   bool dry_run = false;
   bool json = false;
-  double bitrate_kbps = cluster::Budgets().bitrate_kbps;
+  cluster::Budgets budgets;  // of a dry run
   Seconds longest_group = ingest::kLongestUsualBlock;
   ingest::Choices choices;
   unsigned jobs = std::max(2U, std::thread::hardware_concurrency() / 8);
@@ -132,7 +132,7 @@ std::vector<Turn> go_through(const std::vector<ingest::Delivery>& films,
 
 // One bad file does not stop the others. A film that another ingest has is tried until that one is
 // done with it or dead, so that success means that all are published.
-void ingest_all(const IngestOptions& options, double stream_kbps,
+void ingest_all(const IngestOptions& options, const cluster::Budgets& budgets,
                 const std::optional<ingest::Destination>& destination) {
   ingest::Deliveries found = ingest::find_films(options.paths);
   std::vector<ingest::Delivery>& films = found.films;
@@ -153,9 +153,10 @@ void ingest_all(const IngestOptions& options, double stream_kbps,
   const std::string mark_of_keys = destination ? ingest::Receipt::mark_of(*destination) : "";
   const auto take = [&](const ingest::Delivery& film) {
     const Turn turn = ingest_one({.file = film.file,
-                                  .limits = {.stream_kbps = stream_kbps,
+                                  .limits = {.stream_kbps = budgets.bitrate_kbps,
                                              .longest_block = options.longest_group,
-                                             .choices = options.choices},
+                                             .choices = options.choices,
+                                             .max_kbps = budgets.max_bitrate_kbps},
                                   .destination = destination,
                                   .mark_of_keys = mark_of_keys,
                                   .shift_places = options.shift_places,
@@ -218,14 +219,21 @@ void add_ingest(CLI::App& app) {
       ->capture_default_str();
   CLI::Option* dry_run =
       command.add_flag("--dry-run", options->dry_run, "Make each asset and discard it");
-  command.add_option("--bitrate-kbps", options->bitrate_kbps, "One stream's rate, in a dry run")
+  command
+      .add_option("--bitrate-kbps", options->budgets.bitrate_kbps,
+                  "One stream's rate, in a dry run")
       ->check(at_least(1))
       ->needs(dry_run)
       ->capture_default_str();
+  command
+      .add_option("--max-bitrate-kbps", options->budgets.max_bitrate_kbps,
+                  "The most that a title may take, in a dry run")
+      ->check(at_least(1))
+      ->needs(dry_run);
   command.callback([options, load_cluster = add_cluster_option(command)] {
-    if (options->dry_run) return ingest_all(*options, options->bitrate_kbps, std::nullopt);
+    if (options->dry_run) return ingest_all(*options, options->budgets, std::nullopt);
     const cluster::Cluster cluster = load_cluster();
-    ingest_all(*options, cluster.budgets.bitrate_kbps, connect_to(cluster));
+    ingest_all(*options, cluster.budgets, connect_to(cluster));
   });
 }
 

@@ -58,6 +58,10 @@ void add_up(CLI::App& app) {
   command.add_option("--bitrate-kbps", wishes.bitrate_kbps, "For a new cluster (default: 6000)")
       ->check(CLI::Range(20, 100'000));
   command
+      .add_option("--max-bitrate-kbps", wishes.max_bitrate_kbps,
+                  "For a new cluster: the most that a title may take")
+      ->check(CLI::Range(20, 100'000));
+  command
       .add_option("--generated-titles", wishes.generated_titles,
                   "For a new cluster: test films with no picture, from film-1 on")
       ->check(CLI::Range(0, 1'000'000));

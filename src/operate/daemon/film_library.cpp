@@ -120,9 +120,31 @@ Inventory FilmLibrary::take_stock(Time now) const {
   return stock;
 }
 
+// A title with no measured rate is leased one stream, whatever it needs.
+std::optional<std::string> FilmLibrary::why_bitrate_is_too_low() const {
+  double measured_kbps = 0;
+  double unmeasured_kbps = 0;
+  for (const TitleId film : assets_.whole_films()) {
+    const Title* title = shell_.directory().find(film);
+    if (title == nullptr) continue;
+    measured_kbps = std::max<double>(measured_kbps, title->rate_kbps);
+    if (title->rate_kbps == 0) unmeasured_kbps = std::max(unmeasured_kbps, assets_.peak_kbps(film));
+  }
+  const auto complaint = [](const char* key, double allowed,
+                            double needed) -> std::optional<std::string> {
+    if (std::floor(needed) <= std::ceil(allowed)) return std::nullopt;
+    return fmt::format(
+        "{} is {}, but its films need {:.0f}: raise it, or viewers will stall or be refused", key,
+        allowed, std::ceil(needed));
+  };
+  const cluster::Budgets& budgets = shell_.cluster.budgets;
+  if (auto why = complaint("bitrate_kbps", budgets.bitrate_kbps, unmeasured_kbps)) return why;
+  return complaint(budgets.max_bitrate_kbps ? "max_bitrate_kbps" : "bitrate_kbps",
+                   budgets.max_bitrate_kbps.value_or(budgets.bitrate_kbps), measured_kbps);
+}
+
 Troubles FilmLibrary::troubles() const {
   const media::AssetFolder::Condition disk = assets_.condition();
-  const double bitrate_kbps = shell_.cluster.budgets.bitrate_kbps;
   Troubles troubles;
   if (!disk.trouble.empty()) {
     troubles.push_back({"disk", disk.trouble});
@@ -146,19 +168,8 @@ Troubles FilmLibrary::troubles() const {
                                   "and disks, or else ingest it again ({} lost; see `kvod titles`)",
                                   first_by_name, lost_.size())});
   }
-  double needed_kbps = 0;
-  for (const TitleId film : assets_.whole_films()) {
-    const Title* title = shell_.directory().find(film);
-    if (title == nullptr) continue;
-    needed_kbps =
-        std::max(needed_kbps, title->rate_kbps > 0 ? title->rate_kbps : assets_.peak_kbps(film));
-  }
-  if (std::floor(needed_kbps) > bitrate_kbps) {
-    troubles.push_back(
-        {"bitrate_too_low",
-         fmt::format(
-             "bitrate_kbps is {}, but its films need {:.0f}: raise it, or viewers will stall",
-             bitrate_kbps, std::ceil(needed_kbps))});
+  if (const std::optional<std::string> why = why_bitrate_is_too_low()) {
+    troubles.push_back({"bitrate_too_low", *why});
   }
   return troubles;
 }

@@ -30,6 +30,7 @@ class FilmLibrary {
  private:
   void review(Time now);
   void review_awaited();
+  std::optional<std::string> why_bitrate_is_too_low() const;
   Inventory take_stock(Time now) const;
 
   Shell& shell_;

@@ -35,6 +35,7 @@ void create(const fs::path& folder, const LocalWishes& wishes) {
   Cluster cluster = cluster::LoopbackSlice().lay_out(folder, size);
   cluster.budgets.synch_buffer_s = kSynchBuffer;
   cluster.budgets.bitrate_kbps = wishes.bitrate_kbps.value_or(cluster.budgets.bitrate_kbps);
+  cluster.budgets.max_bitrate_kbps = wishes.max_bitrate_kbps;
   cluster.generated.titles = wishes.generated_titles.value_or(0);
   cluster::save(cluster);
 }
@@ -52,6 +53,8 @@ void check(const Cluster& cluster, const LocalWishes& wishes) {
   agree("--recorders", wishes.recorders, cluster.all(cluster::Role::kRecorder).size());
   agree("--generated-titles", wishes.generated_titles, cluster.generated.titles);
   agree("--bitrate-kbps", wishes.bitrate_kbps, cluster.budgets.bitrate_kbps);
+  agree("--max-bitrate-kbps", wishes.max_bitrate_kbps,
+        cluster.budgets.max_bitrate_kbps.value_or(cluster.budgets.bitrate_kbps));
 }
 
 }  // namespace

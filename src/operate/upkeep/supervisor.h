@@ -13,6 +13,7 @@ struct LocalWishes {
   std::optional<std::uint32_t> recorders;
   std::optional<std::uint32_t> generated_titles;
   std::optional<double> bitrate_kbps;
+  std::optional<double> max_bitrate_kbps;
 };
 
 // Runs the cluster in `folder` on loopback, making it first if need be, until SIGINT or SIGTERM.

@@ -1,5 +1,6 @@
 #include "service/access/desk.h"
 
+#include "service/access/abilities.h"
 #include "service/access/grants.h"
 #include "service/access/hub.h"
 #include "service/access/live_edge.h"
@@ -40,6 +41,7 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
   const Title* title = request.id() != 0 ? directory_.find(TitleId{request.id()})
                                          : find_by_name(directory_, request.title());
   std::optional<Refusal> refusal = refusal_to_describe(now, caller.claim, title);
+  if (!refusal) refusal = check_abilities(request, *title);
   if (!refusal) refusal = check_playable(request, title->timeline, boxes_.date(now));
   if (refusal) {
     description.set_refusal_code(refusal->code);
@@ -56,6 +58,7 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     if (title->rate != kOneStream) {
       description.set_rate_streams(static_cast<float>(to_streams(title->rate)));
     }
+    if (title->video != VideoTraits{}) title->video.write(*description.mutable_video());
     description.set_frames_per_block(title->timeline.frames_per_block);
     description.set_rate_num(title->timeline.rate_num);
     description.set_rate_den(title->timeline.rate_den);

@@ -12,9 +12,12 @@
 namespace kvod::gateway::hls {
 namespace {
 
-// The most that ingest allows, which is High profile at level 4.2. Players use it only to see
-// whether they could play the film, and read the true values from the stream.
-constexpr const char* kPictureCodec = "avc1.64002a";
+std::string size_and_range_of(const VideoTraits& video) {
+  std::string attributes;
+  if (video.width > 0) attributes = fmt::format(",RESOLUTION={}x{}", video.width, video.height);
+  if (video.range == DynamicRange::kSdr) return attributes;
+  return fmt::format("{},VIDEO-RANGE={}", attributes, range_name(video.range));
+}
 
 const char* name_of(AudioCodec codec) {
   if (codec == AudioCodec::kAac) return "mp4a.40.2";
@@ -93,8 +96,9 @@ class MasterPlaylist {
     // A key frame can be most of its block.
     const Timeline& timeline = title_.timeline;
     const double key_share = timeline.block_length() / Segments(timeline).usual_length();
-    return text + fmt::format("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\",{}\n",
-                              bandwidth_ * key_share, kPictureCodec,
+    return text + fmt::format("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\"{},{}\n",
+                              bandwidth_ * key_share, codec_string(title_.video),
+                              size_and_range_of(title_.video),
                               uri_attribute({Resource::Kind::kPlaylist, kKeyFrames}));
   }
 
@@ -113,7 +117,7 @@ class MasterPlaylist {
   std::string variant(Sound sound) const {
     const char* group = sound == Sound::kAac ? "aac" : "original";
     std::string members;
-    std::set<std::string> codecs{kPictureCodec};
+    std::set<std::string> codecs{codec_string(title_.video)};
     Namer namer("Audio");
     for (std::size_t track = 0; track < title_.audio_tracks.size(); ++track) {
       AudioTraits traits = title_.audio(track);
@@ -136,9 +140,10 @@ class MasterPlaylist {
     }
     const bool has_choice = title_.audio_streams() > 1;
     return fmt::format(
-        "{}#EXT-X-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\",FRAME-RATE={:.3f}{}{}{}\n{}\n",
+        "{}#EXT-X-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\",FRAME-RATE={:.3f}{}{}{}{}\n{}\n",
         has_choice ? members : "", bandwidth_, absl::StrJoin(codecs, ","),
-        1 / title_.timeline.time_of(1), has_choice ? fmt::format(",AUDIO=\"{}\"", group) : "",
+        1 / title_.timeline.time_of(1), size_and_range_of(title_.video),
+        has_choice ? fmt::format(",AUDIO=\"{}\"", group) : "",
         subtitles().empty() ? "" : ",SUBTITLES=\"text\"",
         captions().empty() ? "" : ",CLOSED-CAPTIONS=\"cc\"",
         uri({Resource::Kind::kPlaylist, kMainRendition}));

@@ -172,7 +172,9 @@ std::optional<Package> Package::of(const Title& title, BlockIndex block, ByteVie
   }
 
   package.encoding = std::move(known);
-  if (!package.encoding.shape) package.encoding.shape = shape_of_block(plaintext);
+  if (!package.encoding.shape) {
+    package.encoding.shape = shape_of_block(plaintext, title.video.codec);
+  }
   if (const auto key_frame = read_unit(units[0])) {
     package.first_counter = units[0][3] % 16;
     package.encoding.decoded_early =

@@ -34,17 +34,17 @@ std::size_t renumber(std::span<std::uint8_t> packets, std::size_t first) {
 
 }  // namespace
 
-std::optional<playout::PictureShape> shape_of_block(ByteView plaintext) try {
+std::optional<playout::PictureShape> shape_of_block(ByteView plaintext, VideoCodec codec) try {
   const std::vector<ts::Frame> frames = ts::unwrap_block(plaintext);
   if (frames.empty()) return std::nullopt;
-  return playout::PictureShape::of(frames[0].picture);
+  return playout::PictureShape::of(frames[0].picture, codec);
 } catch (const Error&) {
   return std::nullopt;
 }
 
 Bytes slate_block(const Title& title, BlockIndex block, const Encoding& encoding, Joins joins) {
   const Timeline& timeline = title.timeline;
-  ts::Muxer muxer(ts::audio_streams_of(title));
+  ts::Muxer muxer(ts::audio_streams_of(title), title.video.codec);
   const playout::PictureShape shape = encoding.shape.value_or(playout::PictureShape{});
   std::vector<Bytes> frames;
   std::size_t counter = joins.before;
@@ -52,11 +52,11 @@ Bytes slate_block(const Title& title, BlockIndex block, const Encoding& encoding
        ++frame) {
     const ts::Ticks shown = ts::to_ticks(timeline.time_of(frame));
     muxer.write_picture(shown, shown - encoding.decoded_early,
-                        playout::slate_picture(frame, shape));
+                        playout::slate_picture(frame, title.video, shape));
     Bytes& packets = frames.emplace_back(muxer.take());
     counter += renumber(packets, counter + 1);
   }
-  // Zeros may follow a picture (H.264, B.1.1).
+  // Zeros may follow a picture (Annex B of either codec).
   Bytes& last = frames.back();
   while (joins.after && ++counter % 16 != *joins.after) {
     const ts::Pid pid = last_pid(last);

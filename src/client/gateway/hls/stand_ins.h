@@ -23,7 +23,7 @@ struct Joins {
 };
 
 // Empty if the block is damaged.
-std::optional<playout::PictureShape> shape_of_block(ByteView plaintext);
+std::optional<playout::PictureShape> shape_of_block(ByteView plaintext, VideoCodec codec);
 
 // A block's plaintext, in which every picture is the slate. It has no sound.
 Bytes slate_block(const Title& title, BlockIndex block, const Encoding& encoding, Joins joins);

@@ -17,5 +17,16 @@ TEST(StandIns, ASlateHasTheSizeAndTheAspectOfItsFilm) {
   }
 }
 
+TEST(StandIns, ASlateIsInTheCodecOfItsFilm) {
+  const Title title{.timeline = {{12, 25, 1}, {.end = 24}},
+                    .video = {VideoCodec::kHevc, 320, 180, true, DynamicRange::kPq}};
+  const playout::PictureShape shape{320, 180, {1, 1}};
+  const Bytes slate = slate_block(title, 1, {.shape = shape}, {});
+  EXPECT_EQ(shape_of_block(slate, VideoCodec::kHevc), shape);
+  for (const media::ts::Frame& frame : media::ts::unwrap_block(slate)) {
+    EXPECT_TRUE(media::ts::traits_of(frame.picture, VideoCodec::kHevc).stands_alone());
+  }
+}
+
 }  // namespace
 }  // namespace kvod::gateway::hls

@@ -165,13 +165,12 @@ void Session::encode_lead_in(const box::FrameRun& run) {
   wanted_->stage = Wanted::LeadIn::kEncoding;
   if (run.first != wanted_->frame) return take_lead_in({});
   tuner_.press({Button::kPause});
-  boost::asio::post(services_.encoders, [weak = weak_from_this(), run,
-                                         timeline = order_.title.timeline,
+  boost::asio::post(services_.encoders, [weak = weak_from_this(), run, title = order_.title,
                                          strand = next_check_.get_executor()] {
     if (weak.expired()) return;
     std::vector<Bytes> pictures;
     try {
-      pictures = playout::encode_lead_in(timeline, *run.block, run.first);
+      pictures = playout::encode_lead_in(title, *run.block, run.first);
     } catch (const Error& error) {
       spdlog::warn("resuming at a key frame: {}", error.what());
     }

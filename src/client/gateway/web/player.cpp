@@ -171,7 +171,10 @@ class Player final : public Outbox, public settop::Screen {
     session_.emplace(
         goes_on ? PlayerSession::Order{.grant = pass->grant} : PlayerSession::Order{opening->title},
         tuner_, *this);
-    tuner_.plug({.token = *token, .decoder = kPageDecoder, .passes_film_on_clear = true},
+    tuner_.plug({.token = *token,
+                 .decoder = kPageDecoder,
+                 .passes_film_on_clear = true,
+                 .video = {.uhd = true}},
                 std::shared_ptr<Screen>(shared_from_this(), &*session_), channel_->get_executor());
     session_->open(io::Loop::now(), opening->frame, opening->cause);
     return true;

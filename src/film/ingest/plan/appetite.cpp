@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "film/media/ts/video_codec.h"
+
 namespace kvod::ingest {
 namespace {
 
@@ -41,13 +43,17 @@ double mean_key_frame_kbit(const Stream::Pictures& pictures) {
 
 }  // namespace
 
+double least_bits_per_pixel(VideoCodec codec) {
+  return 0.03 / worth_of(media::ts::codec_id_of(codec));
+}
+
 // A still scene costs a master next to nothing, but each block must begin with the whole picture.
 Recipe::Encoding within_appetite(const Film& film, const Recipe& recipe) {
   const double pixels_per_s = static_cast<double>(recipe.format.area()) * av_q2d(film.rate);
-  double kbps = std::max(kLeastKbps, kLeastBitsPerPixel * pixels_per_s / 1000);
+  double kbps = std::max(kLeastKbps, least_bits_per_pixel(recipe.codec) * pixels_per_s / 1000);
   double key_frame_kbit = 0;
   for (const Stream* stream : film.tracks.picture) {
-    const double worth = worth_of(stream->pictures.codec);
+    const double worth = recipe.codec == VideoCodec::kH264 ? worth_of(stream->pictures.codec) : 1;
     kbps = std::max(kbps, worth * busiest_kbps(*stream));
     key_frame_kbit = std::max(key_frame_kbit, worth * mean_key_frame_kbit(stream->pictures));
   }

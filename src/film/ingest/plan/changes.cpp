@@ -19,9 +19,9 @@ void list_formats(const Film& film, const PictureFormat& to, Changes& changes) {
                fmt::format("cropped to {}x{}, as its container says", crop->width, crop->height));
     }
     for (const auto& [from, time] : stream->pictures.formats) {
-      if (from.is_hdr()) {
+      if (from.is_hdr() && !to.is_hdr()) {
         add_once(changes, "tone-mapped HDR to SDR");
-      } else if (from.has_wide_gamut()) {
+      } else if (from.has_wide_gamut() && !to.has_wide_gamut()) {
         add_once(changes, "narrowed the colours to BT.709");
       }
       if (from.area() != to.area()) {

@@ -14,6 +14,8 @@ inline constexpr double kMostFps = 60;
 inline constexpr int kMostWidth = 1920;
 inline constexpr int kMostHeight = 1080;
 inline constexpr int kMostCodedHeight = 1088;  // whole macroblocks, which some encoders do not crop
+inline constexpr int kMostUhdWidth = 4096;
+inline constexpr int kMostUhdHeight = 2176;
 inline constexpr Seconds kLongestFilm = 24 * 3600;  // the clock of MPEG-TS wraps after 26 hours
 
 inline constexpr Seconds kShortestBlock = 0.25;
@@ -40,6 +42,10 @@ struct Limits {
   std::optional<Forerunner> forerunner;
   Choices choices;
   std::optional<Seconds> run_time;  // that the film's package gives
+  std::optional<double> max_kbps;   // that a title may take, if that is not one stream
+
+  double most_kbps() const { return max_kbps.value_or(stream_kbps); }
+  double kbps_for_every_box() const { return std::min(stream_kbps, most_kbps()); }
 };
 
 // The film cannot be used as it is. Encoding it, or encoding it more tightly, may help.

@@ -105,21 +105,45 @@ double shrink_to_hd(const PictureFormat& format) {
   return std::min<double>(1.0 * kMostWidth / longer, 1.0 * kMostHeight / shorter);
 }
 
+double shrink_to_uhd(const PictureFormat& format) {
+  const auto [shorter, longer] = std::minmax(format.width, format.height);
+  return std::min({1.0, 1.0 * kMostUhdWidth / longer, 1.0 * kMostUhdHeight / shorter});
+}
+
+bool is_hevc(const Film& film) {
+  return film.tracks.picture[0]->pictures.codec == AV_CODEC_ID_HEVC;
+}
+
+// An operator who has made room for titles of over one stream has boxes that can play them.
+VideoCodec codec_to_encode(const Film& film, const Limits& limits) {
+  const bool would_lose = is_hevc(film) || film.format.is_hdr() || film.format.has_wide_gamut() ||
+                          shrink_to_hd(film.format) < 1;
+  const bool has_room = limits.most_kbps() > limits.stream_kbps;
+  return limits.choices.codec.value_or(would_lose && has_room ? VideoCodec::kHevc
+                                                              : VideoCodec::kH264);
+}
+
 void require(bool holds, std::string_view otherwise) {
   if (!holds) throw DoesNotFit("{}", otherwise);
 }
 
-void require_plain_pictures(const Film& film) {
+void require_plain_pictures(const Film& film, std::optional<VideoCodec> chosen) {
   const Stream& stream = *film.tracks.picture[0];
-  require(stream.plain, "it is not 8-bit 4:2:0 H.264 in Baseline, Main or High profile");
+  require(
+      stream.plain,
+      "it is not 8-bit 4:2:0 H.264 in Baseline, Main or High profile, or HEVC in Main or Main 10");
+  require(!chosen || is_hevc(film) == (chosen == VideoCodec::kHevc),
+          "--codec asks for another codec");
   require(film.tracks.picture.size() == 1 && stream.pictures.formats.size() == 1,
           "its format changes");
   require(stream.errors == 0 && film.gaps.empty(), "it has damage");
   require(!stream.pictures.has_fields && !stream.pictures.marks_fields, "it is interlaced");
   require(!stream.pictures.tags.crop, "its container crops it");
   require(film.turn == Turn(), "it is not upright");
-  require(!film.format.is_hdr() && !film.format.has_wide_gamut(), "its colours are beyond BT.709");
-  require(shrink_to_hd(film.format) >= 1, "it is larger than HD");
+  require(is_hevc(film) || (!film.format.is_hdr() && !film.format.has_wide_gamut()),
+          "its colours are beyond BT.709");
+  require(chosen != VideoCodec::kH264 || shrink_to_hd(film.format) >= 1, "it is larger than HD");
+  require(shrink_to_uhd(film.format) >= 1, "it is larger than 4K");
   // Trimming a file without encoding it leaves pictures that are decoded but never shown.
   require(stream.packets == std::ssize(stream.stamps), "it has hidden pictures");
   double number = 0;
@@ -149,33 +173,41 @@ Timeline divide_at_key_frames(const Film& film, Seconds longest_block) {
 }  // namespace
 
 Recipe copying(const Film& film, const Limits& limits) {
-  require_plain_pictures(film);
+  require_plain_pictures(film, limits.choices.codec);
   const Timeline timeline = divide_at_key_frames(film, limits.longest_block);
   const Seconds decoded_early = timeline.time_of(film.tracks.picture[0]->pictures.held_back);
   require(media::ts::to_ticks(decoded_early) <= media::ts::Muxer::kEarliestDecoding,
           "its B-frames hold pictures back for over 0.1 s");
+  const double kbps =
+      limits.choices.codec == VideoCodec::kH264 ? limits.kbps_for_every_box() : limits.most_kbps();
   return {.timeline = timeline,
           .format = film.format,
           .decoded_early = decoded_early,
-          .sound = plan_sound(film, limits.stream_kbps, true)};
+          .sound = plan_sound(film, kbps, true),
+          .codec = is_hevc(film) ? VideoCodec::kHevc : VideoCodec::kH264,
+          .most_kbps = kbps};
 }
 
-Recipe transcoding(const Film& film, double stream_kbps, double share) {
+Recipe transcoding(const Film& film, const Limits& limits, double share) {
+  const VideoCodec codec = codec_to_encode(film, limits);
+  const double kbps = codec == VideoCodec::kH264 ? limits.kbps_for_every_box() : limits.most_kbps();
   const double fps = av_q2d(film.rate);
   const int frames_per_block = static_cast<int>(fps * kUsualBlock);
   const Timeline timeline{{frames_per_block, film.rate.num, film.rate.den},
                           {.end = frames_of(film)}};
-  const std::vector<Recipe::Sound> sound = plan_sound(film, stream_kbps, false);
-  const Recipe::Encoding encoding = encoding_within(timeline, sound, stream_kbps, share);
+  const std::vector<Recipe::Sound> sound = plan_sound(film, kbps, false);
+  const Recipe::Encoding encoding = encoding_within(timeline, sound, kbps, share);
   PictureFormat upright = film.format;
   if (film.turn.transpose) {
     std::swap(upright.width, upright.height);
     upright.pixel_aspect = 1 / upright.pixel_aspect;
   }
   Recipe recipe{.timeline = timeline,
-                .format = encoded_format(upright, encoding.kbps, fps),
+                .format = encoded_format(upright, encoding.kbps, fps, codec),
                 .encoding = encoding,
-                .sound = sound};
+                .sound = sound,
+                .codec = codec,
+                .most_kbps = kbps};
   recipe.encoding = within_appetite(film, recipe);
   return recipe;
 }
@@ -207,20 +239,24 @@ Recipe::Encoding encoding_within(const Cadence& cadence, const std::vector<Recip
 
 // It is tagged with the matrix that is usual at its size, so that players which ignore tags are
 // right too.
-PictureFormat encoded_format(const PictureFormat& from, double kbps, double fps) {
-  const double most_pixels = kbps * 1000 / fps / kLeastBitsPerPixel;
-  const double scale =
-      std::min(shrink_to_hd(from), std::sqrt(most_pixels / static_cast<double>(from.area())));
+PictureFormat encoded_format(const PictureFormat& from, double kbps, double fps, VideoCodec codec) {
+  const bool hevc = codec == VideoCodec::kHevc;
+  const double most_pixels = kbps * 1000 / fps / least_bits_per_pixel(codec);
+  const double scale = std::min(hevc ? shrink_to_uhd(from) : shrink_to_hd(from),
+                                std::sqrt(most_pixels / static_cast<double>(from.area())));
   const auto scaled = [scale](int side) {
     return 2 * std::max(1, static_cast<int>(std::lround(side * scale / 2)));
   };
-  const bool remapped = from.is_hdr() || from.has_wide_gamut();
-  PictureFormat to{.width = scaled(from.width),
-                   .height = scaled(from.height),
-                   .pixel_aspect = from.pixel_aspect,
-                   .primaries = remapped ? AVCOL_PRI_BT709 : from.primaries,
-                   .transfer = remapped ? AVCOL_TRC_BT709 : from.transfer};
-  to.matrix = usual_matrix(to.width, to.height);
+  const bool beyond_709 = from.is_hdr() || from.has_wide_gamut();
+  const bool remapped = beyond_709 && !hevc;
+  PictureFormat to{
+      .width = scaled(from.width),
+      .height = scaled(from.height),
+      .pixels = hevc && (beyond_709 || from.is_deep()) ? AV_PIX_FMT_YUV420P10 : AV_PIX_FMT_YUV420P,
+      .pixel_aspect = from.pixel_aspect,
+      .primaries = remapped ? AVCOL_PRI_BT709 : from.primaries,
+      .transfer = remapped ? AVCOL_TRC_BT709 : from.transfer};
+  to.matrix = hevc && beyond_709 ? AVCOL_SPC_BT2020_NCL : usual_matrix(to.width, to.height);
   return to;
 }
 

@@ -6,8 +6,6 @@
 
 namespace kvod::ingest {
 
-inline constexpr double kLeastBitsPerPixel = 0.03;  // below this, a smaller picture looks better
-
 // In seconds of the video's rate. No frame can be larger than the encoder's buffer, so at that rate
 // every key frame fits the scan track as it is.
 inline constexpr Seconds kEncoderBuffer = 0.22;
@@ -32,18 +30,25 @@ struct Recipe {
   std::optional<Encoding> encoding;  // empty if the pictures are kept as they are
   Seconds decoded_early = 0;         // for the sake of B-frames
   std::vector<Sound> sound;          // for each of the film's tracks, and then their twins
+  VideoCodec codec = VideoCodec::kH264;
+  double most_kbps = 0;  // that the asset may take
+
+  VideoTraits video() const {
+    return {codec, format.width, format.height, format.is_deep(), format.range()};
+  }
 };
 
 // Throws DoesNotFit if the survey already shows that the pictures cannot be kept as they are.
 Recipe copying(const Film& film, const Limits& limits);
 
-// Aims at `share` of what the stream leaves for pictures. Throws Error if that is too little.
-Recipe transcoding(const Film& film, double stream_kbps, double share);
+// Aims at `share` of what the limits leave for pictures. Throws Error if that is too little.
+Recipe transcoding(const Film& film, const Limits& limits, double share);
 
 // The steps of that, which a live feed takes too. The first sets the rate of all that is encoded.
 void share_out_sound(std::vector<Recipe::Sound>& sound, double stream_kbps);
 Recipe::Encoding encoding_within(const Cadence& cadence, const std::vector<Recipe::Sound>& sound,
                                  double stream_kbps, double share);
-PictureFormat encoded_format(const PictureFormat& from, double kbps, double fps);
+PictureFormat encoded_format(const PictureFormat& from, double kbps, double fps,
+                             VideoCodec codec = VideoCodec::kH264);
 
 }  // namespace kvod::ingest

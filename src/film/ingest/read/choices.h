@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/core/tracks.h"
+
 namespace kvod::ingest {
 
 enum class Scan : std::uint8_t { kProgressive, kTopFirst, kBottomFirst };
@@ -28,6 +30,7 @@ struct Choices {
   std::optional<Scan> scan;
   std::vector<Sound> sound;  // if empty, the tracks that the master describes
   Gaps gaps = Gaps::kRefuse;
+  std::optional<VideoCodec> codec;  // H.264 also means HD, SDR and one stream, which all boxes play
 
   bool operator==(const Choices&) const = default;
 };

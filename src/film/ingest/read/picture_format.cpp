@@ -56,9 +56,12 @@ PictureFormat PictureFormat::of(const AVFrame& frame, const PictureTags& contain
   return format;
 }
 
-bool PictureFormat::is_hdr() const {
-  return transfer == AVCOL_TRC_SMPTE2084 || transfer == AVCOL_TRC_ARIB_STD_B67;
+DynamicRange PictureFormat::range() const {
+  if (transfer == AVCOL_TRC_SMPTE2084) return DynamicRange::kPq;
+  return transfer == AVCOL_TRC_ARIB_STD_B67 ? DynamicRange::kHlg : DynamicRange::kSdr;
 }
+
+bool PictureFormat::is_deep() const { return av_pix_fmt_desc_get(pixels)->comp[0].depth > 8; }
 
 bool PictureFormat::has_wide_gamut() const {
   return primaries == AVCOL_PRI_BT2020 || primaries == AVCOL_PRI_SMPTE431 ||
@@ -73,7 +76,7 @@ AVRational PictureFormat::pixel_aspect_fraction() const {
 bool PictureFormat::shows_like(const PictureFormat& other) const {
   return width == other.width && height == other.height &&
          nearly_equal(pixel_aspect, other.pixel_aspect) && full_range == other.full_range &&
-         matrix == other.matrix && is_hdr() == other.is_hdr() &&
+         matrix == other.matrix && range() == other.range() &&
          has_wide_gamut() == other.has_wide_gamut();
 }
 

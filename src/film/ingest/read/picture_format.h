@@ -41,7 +41,9 @@ struct PictureFormat {
 
   std::int64_t area() const { return std::int64_t{width} * height; }
   double shape() const { return width * pixel_aspect / height; }  // on the screen
-  bool is_hdr() const;
+  DynamicRange range() const;
+  bool is_hdr() const { return range() != DynamicRange::kSdr; }
+  bool is_deep() const;  // its samples have over 8 bits
   bool has_wide_gamut() const;
   AVRational pixel_aspect_fraction() const;
   // Whether a viewer would see no difference.

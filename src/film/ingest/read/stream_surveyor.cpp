@@ -2,13 +2,13 @@
 
 extern "C" {
 #include <libavutil/dovi_meta.h>
-#include <libavutil/mastering_display_metadata.h>
 }
 
 #include <algorithm>
 #include <cstring>
 #include <span>
 
+#include "film/ingest/read/hdr.h"
 #include "film/ingest/read/language.h"
 #include "film/ingest/read/libav_versions.h"
 #include "film/ingest/read/track_name.h"
@@ -51,10 +51,16 @@ Turn turn_of(const std::uint8_t* display_matrix) {
   return {true, m[3] < 0, m[1] < 0};
 }
 
-bool is_plain_h264(const AVCodecContext& codec, const AVFrame& frame) {
-  const int profile = codec.profile & ~kConstrained;
-  return codec.codec_id == AV_CODEC_ID_H264 && std::ranges::count(kPlainH264, profile) > 0 &&
-         (frame.format == AV_PIX_FMT_YUV420P || frame.format == AV_PIX_FMT_YUVJ420P);
+bool is_plain_video(const AVCodecContext& codec, const AVFrame& frame) {
+  constexpr int kHevcMain = 1;
+  constexpr int kHevcMain10 = 2;
+  const bool eight_bits = frame.format == AV_PIX_FMT_YUV420P || frame.format == AV_PIX_FMT_YUVJ420P;
+  if (codec.codec_id == AV_CODEC_ID_HEVC) {
+    return (codec.profile == kHevcMain || codec.profile == kHevcMain10) &&
+           (eight_bits || frame.format == AV_PIX_FMT_YUV420P10);
+  }
+  return codec.codec_id == AV_CODEC_ID_H264 && eight_bits &&
+         std::ranges::count(kPlainH264, codec.profile & ~kConstrained) > 0;
 }
 
 // Profile 5 and its kin keep their pictures in a colour space that only Dolby's data can undo, and
@@ -78,20 +84,6 @@ bool has_dolby_vision(const AVStream& stream, const AVFrame& frame) {
         "SDR master");
   }
   return true;
-}
-
-// What a picture's metadata, or else its container's, gives as the brightest that the film gets.
-double peak_nits_of(const AVStream& stream, const AVFrame& frame) {
-  const auto find = [&](AVFrameSideDataType own, AVPacketSideDataType containers) {
-    const AVFrameSideData* data = av_frame_get_side_data(&frame, own);
-    return data != nullptr ? data->data : side_data_of(stream, containers);
-  };
-  const auto* content = reinterpret_cast<const AVContentLightMetadata*>(
-      find(AV_FRAME_DATA_CONTENT_LIGHT_LEVEL, AV_PKT_DATA_CONTENT_LIGHT_LEVEL));
-  if (content != nullptr && content->MaxCLL > 0) return content->MaxCLL;
-  const auto* display = reinterpret_cast<const AVMasteringDisplayMetadata*>(
-      find(AV_FRAME_DATA_MASTERING_DISPLAY_METADATA, AV_PKT_DATA_MASTERING_DISPLAY_METADATA));
-  return display != nullptr && display->has_luminance != 0 ? av_q2d(display->max_luminance) : 0;
 }
 
 // AC-3 has the kind of its service in each frame (bsmod), and MXF in its labels.
@@ -234,10 +226,13 @@ void StreamSurveyor::note_picture(const AVFrame& frame, Seconds duration) {
     comb_detector_.add(frame);
   }
   pictures.held_back = std::max(pictures.held_back, decoder_->codec().has_b_frames);
-  stream_.plain &= is_plain_h264(decoder_->codec(), frame);
+  stream_.plain &= is_plain_video(decoder_->codec(), frame);
   pictures.checksums.push_back(checksum_of(frame));
   pictures.captions.add(stream_.stamps.size(), captions_of(frame));
-  pictures.peak_nits = std::max(pictures.peak_nits, peak_nits_of(source_, frame));
+  if (const double nits = peak_nits_of(source_, frame); nits > pictures.peak_nits) {
+    pictures.peak_nits = nits;
+    pictures.light_levels = light_levels_of(source_, frame);
+  }
 }
 
 void StreamSurveyor::note_first_picture(const AVFrame& frame) {

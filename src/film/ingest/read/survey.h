@@ -13,6 +13,7 @@
 #include "film/ingest/read/input.h"
 #include "film/ingest/read/stamp.h"
 #include "film/ingest/source.h"
+#include "film/media/ts/light_levels.h"
 
 namespace kvod::ingest {
 
@@ -31,7 +32,8 @@ struct Stream {
     Turn turn;
     ScanEvidence scan_evidence;
     CaptionReader captions;
-    double peak_nits = 0;           // the most that HDR's metadata gives anywhere, if any
+    media::ts::LightLevels light_levels;  // that give the peak below
+    double peak_nits = 0;                 // the most that HDR's metadata gives anywhere, if any
     Seconds lost_at_the_start = 0;  // from the first key frame to the first picture that decodes
     bool marks_fields = false;      // its codec marks some pictures as interlaced
     bool has_fields = false;        // some of `scans` are interlaced, once a plan has settled them

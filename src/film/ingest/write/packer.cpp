@@ -19,7 +19,7 @@ Bytes shrunken_scan_block(const ts::Frame& key_frame, const Recipe& recipe, doub
     const ts::Frame smaller{
         .picture = shrink_key_frame(key_frame.picture, recipe, share * most_bytes),
         .decoded_early = key_frame.decoded_early};
-    block = pack_alone(Wrapper(recipe.timeline, {}).wrap(smaller).bytes);
+    block = pack_alone(Wrapper(recipe.timeline, {}, 0, recipe.codec).wrap(smaller).bytes);
     if (static_cast<double>(block.size()) <= most_bytes) break;
   }
   return block;
@@ -29,12 +29,14 @@ Packer::Packer(const Title& title, const Recipe& recipe, double stream_kbps, Sin
                BlockIndex first)
     : recipe_(recipe),
       rate_check_(recipe.timeline, stream_kbps),
-      wrapper_(recipe.timeline, ts::audio_streams_of(title), recipe.timeline.first_frame(first)),
+      wrapper_(recipe.timeline, ts::audio_streams_of(title), recipe.timeline.first_frame(first),
+               recipe.codec),
       sink_(std::move(sink)) {}
 
 void Packer::add(const ts::Frame& frame) {
   if (std::ssize(block_) == recipe_.timeline.frames_per_block) close_block();
-  if (block_.empty() && (frame.shown_as != 0 || !ts::traits_of(frame.picture).stands_alone())) {
+  if (block_.empty() &&
+      (frame.shown_as != 0 || !ts::traits_of(frame.picture, recipe_.codec).stands_alone())) {
     throw DoesNotFit("its groups of pictures are not closed");
   }
   auto [bytes, picture_bytes] = wrapper_.wrap(frame);

@@ -25,14 +25,20 @@ std::string scale_and_recolour(const PictureFormat& from, const PictureFormat& t
       "in_range={}:out_range={},",
       width, height, from.full_range ? "pc" : "tv", rgb ? "pc" : "tv");
   const bool remapped = from.is_hdr() || from.has_wide_gamut();
-  if (!remapped && from.matrix == to.matrix) return scale;
+  const bool to_709 = !to.is_hdr() && !to.has_wide_gamut();
+  const bool same_colours =
+      to_709 ? !remapped : from.range() == to.range() && from.primaries == to.primaries;
+  if (same_colours && from.matrix == to.matrix) return scale;
 
   // zimg numbers its matrices, primaries and curves as H.273 does. 1 is BT.709.
   const std::string read =
       fmt::format("{}format={},zscale=min={}:rin={}:pin={}:tin={}:", scale,
                   rgb ? "gbrp16le" : "yuv420p10le", int{from.matrix}, rgb ? "pc" : "tv",
                   remapped ? int{from.primaries} : 1, from.is_hdr() ? int{from.transfer} : 1);
-  const std::string write = fmt::format("p=1:t=1:m={}:r=tv,", int{to.matrix});
+  const std::string write = fmt::format("p={}:t={}:m={}:r=tv,", to_709 ? 1 : int{to.primaries},
+                                        to.is_hdr() ? int{to.transfer} : 1, int{to.matrix});
+  // Among HDR, the white of an SDR reel is at 203 nits (ITU-R BT.2408).
+  if (to.is_hdr()) return read + "npl=203:" + write;
   if (!from.is_hdr()) return read + write;
   return read + fmt::format("p={}:t=linear:npl=100,", int{from.primaries}) +
          fmt::format("format=gbrpf32le,zscale=p=1,tonemap=hable:desat=0:peak={},zscale=",
@@ -58,7 +64,7 @@ std::string fitting_filters(const PictureFormat& from, const PictureFormat& to, 
   std::string chain =
       "," + (turn.transpose ? scale_and_recolour(from, to, peak_nits, height, width)
                             : scale_and_recolour(from, to, peak_nits, width, height));
-  chain += "format=yuv420p" + turn.filters();
+  chain += (to.is_deep() ? "format=yuv420p10le" : "format=yuv420p") + turn.filters();
   if (width != to.width || height != to.height) {
     chain += fmt::format(",pad={}:{}:-1:-1", to.width, to.height);
   }

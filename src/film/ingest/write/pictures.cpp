@@ -8,16 +8,16 @@
 #include "film/ingest/write/encoder.h"
 #include "film/ingest/write/picture_filters.h"
 #include "film/media/ts/slate.h"
+#include "film/media/ts/video_codec.h"
 
 namespace kvod::ingest {
 namespace {
 
 namespace ts = media::ts;
 
-av::Owned<AVCodecContext> open_x264(const Recipe& recipe, const char* preset,
-                                    const std::string& parameters) {
-  av::Owned<AVCodecContext> encoder(
-      avcodec_alloc_context3(avcodec_find_encoder_by_name("libx264")));
+av::Owned<AVCodecContext> open_for(const Recipe& recipe, const char* preset,
+                                   const std::string& parameters) {
+  av::Owned<AVCodecContext> encoder = ts::make_encoder(recipe.codec);
   const PictureFormat& format = recipe.format;
   encoder->width = format.width;
   encoder->height = format.height;
@@ -29,8 +29,7 @@ av::Owned<AVCodecContext> open_x264(const Recipe& recipe, const char* preset,
   encoder->color_trc = format.transfer;
   encoder->framerate = {recipe.timeline.rate_num, recipe.timeline.rate_den};
   encoder->time_base = av_inv_q(encoder->framerate);
-  av::Options options{{"preset", preset}, {"crf", "20"}, {"x264-params", parameters}};
-  av::check(avcodec_open2(encoder.get(), nullptr, options.get()), "open the H.264 encoder");
+  ts::open_encoder(*encoder, {{"preset", preset}, {"crf", "20"}}, parameters);
   return encoder;
 }
 
@@ -39,14 +38,16 @@ class CopiedPictures : public Pictures {
   CopiedPictures(const Stream& stream, const Recipe& recipe)
       : recipe_(recipe), input_(stream.part, stream.index) {
     const PictureFormat& format = recipe.format;
-    std::string chain = "h264_mp4toannexb";
+    std::string chain = fmt::format("{}_mp4toannexb", codec_name(recipe.codec));
+    // The muxer puts a delimiter where it belongs. The other two types are Dolby Vision's.
+    if (recipe.codec == VideoCodec::kHevc) chain += ",filter_units=remove_types=35|62|63";
     if (stream.pictures.retagged) {
       const AVRational aspect = format.pixel_aspect_fraction();
       chain += fmt::format(
-          ",h264_metadata=sample_aspect_ratio={}/{}:video_full_range_flag={:d}:"
+          ",{}_metadata=sample_aspect_ratio={}/{}:video_full_range_flag={:d}:"
           "matrix_coefficients={}:colour_primaries={}:transfer_characteristics={}",
-          aspect.num, aspect.den, format.full_range, int{format.matrix}, int{format.primaries},
-          int{format.transfer});
+          codec_name(recipe.codec), aspect.num, aspect.den, format.full_range, int{format.matrix},
+          int{format.primaries}, int{format.transfer});
     }
     first_ = input_.read();
     require(first_ != nullptr);
@@ -86,7 +87,7 @@ class CopiedPictures : public Pictures {
             av_bsf_receive_packet(filter_.get(), &packet) >= 0);
     Bytes picture = av::to_bytes(packet);
     // These are the film's first parameter sets. If it has changed them, the check will say so.
-    if (const auto traits = ts::traits_of(picture); traits.idr && !traits.sps) {
+    if (const auto traits = ts::traits_of(picture, recipe_.codec); traits.idr && !traits.sps) {
       const AVCodecParameters& header = *filter_->par_out;
       picture.insert(picture.begin(), header.extradata, header.extradata + header.extradata_size);
     }
@@ -165,11 +166,31 @@ class EncodedPictures : public Pictures {
   av::Owned<AVFrame> sent_;
 };
 
+// Gives each key frame of HEVC the light levels that the film last stated.
+class LitPictures : public Pictures {
+ public:
+  LitPictures(std::unique_ptr<Pictures> source, ts::LightLevels first)
+      : source_(std::move(source)), levels_(std::move(first)) {}
+
+  std::optional<ts::Frame> next() override {
+    std::optional<ts::Frame> frame = source_->next();
+    if (frame && ts::traits_of(frame->picture, VideoCodec::kHevc).idr) {
+      levels_ = ts::LightLevels::of(frame->picture).or_else(levels_);
+      levels_.put_on(frame->picture);
+    }
+    return frame;
+  }
+
+ private:
+  std::unique_ptr<Pictures> source_;
+  ts::LightLevels levels_;
+};
+
 }  // namespace
 
 av::Owned<AVCodecContext> open_encoder(const Recipe& recipe, const char* preset,
                                        std::string_view parameters) {
-  return open_x264(
+  return open_for(
       recipe, preset,
       fmt::format("{}keyint={}:scenecut=0:bframes=0:vbv-maxrate={:.0f}:vbv-bufsize={:.0f}",
                   parameters, recipe.timeline.frames_per_block, recipe.encoding->kbps,
@@ -178,21 +199,31 @@ av::Owned<AVCodecContext> open_encoder(const Recipe& recipe, const char* preset,
 
 // No frame can be larger than the encoder's buffer, which must hold one frame's time of its rate.
 Bytes shrink_key_frame(ByteView picture, const Recipe& recipe, double bytes) {
-  StrictDecoder decoder(AV_CODEC_ID_H264);
+  StrictDecoder decoder(ts::codec_id_of(recipe.codec));
   std::vector<av::Owned<AVFrame>> frames = decoder.decode(picture, 0);
   std::ranges::move(decoder.drain(), std::back_inserter(frames));
   if (frames.size() != 1) throw DoesNotFit("one of its key frames does not decode");
   const double kbit = std::max(1.0, bytes / bytes_per_s(1));
-  const av::Owned<AVCodecContext> encoder = open_x264(
-      recipe, "veryfast",
-      fmt::format("threads=1:keyint=1:rc-lookahead=0:vbv-maxrate={:.0f}:vbv-bufsize={:.0f}", kbit,
-                  kbit));
-  return av::to_bytes(*encode_alone(*encoder, *frames[0]));
+  const bool hevc = recipe.codec == VideoCodec::kHevc;
+  const av::Owned<AVCodecContext> encoder = open_for(
+      recipe, hevc ? "ultrafast" : "veryfast",
+      fmt::format("{}:rc-lookahead=0:vbv-maxrate={:.0f}:vbv-bufsize={:.0f}",
+                  hevc ? "pools=2:frame-threads=1:bframes=0" : "threads=1:keyint=1", kbit, kbit));
+  Bytes smaller = av::to_bytes(*encode_alone(*encoder, *frames[0]));
+  if (hevc) ts::LightLevels::of(picture).put_on(smaller);
+  return smaller;
 }
 
 std::unique_ptr<Pictures> make_pictures(const Film& film, const Recipe& recipe) {
-  if (recipe.encoding) return std::make_unique<EncodedPictures>(film, recipe);
-  return std::make_unique<CopiedPictures>(*film.tracks.picture[0], recipe);
+  const Stream& stream = *film.tracks.picture[0];
+  std::unique_ptr<Pictures> pictures;
+  if (recipe.encoding) {
+    pictures = std::make_unique<EncodedPictures>(film, recipe);
+  } else {
+    pictures = std::make_unique<CopiedPictures>(stream, recipe);
+  }
+  if (recipe.codec != VideoCodec::kHevc) return pictures;
+  return std::make_unique<LitPictures>(std::move(pictures), stream.pictures.light_levels);
 }
 
 }  // namespace kvod::ingest

@@ -15,7 +15,7 @@ class Pictures {
 // A key frame, encoded again to have about this many bytes at most.
 Bytes shrink_key_frame(ByteView picture, const Recipe& recipe, double bytes);
 
-// For a recipe that has an encoding. Each of x264's `parameters` ends with a colon.
+// For a recipe that has an encoding. Each of the `parameters` ends with a colon.
 av::Owned<AVCodecContext> open_encoder(const Recipe& recipe, const char* preset,
                                        std::string_view parameters = "");
 

@@ -14,8 +14,8 @@ class Wrapper {
   };
 
   Wrapper(const Cadence& cadence, std::span<const media::ts::AudioStream> audio,
-          FrameIndex first = 0)
-      : cadence_(cadence), frames_(first), last_sound_(audio.size(), -1), muxer_(audio) {}
+          FrameIndex first = 0, VideoCodec video = VideoCodec::kH264)
+      : cadence_(cadence), frames_(first), last_sound_(audio.size(), -1), muxer_(audio, video) {}
 
   Wrapped wrap(const media::ts::Frame& frame);
   FrameIndex frames() const { return frames_; }  // so far, with those before the first

@@ -5,6 +5,7 @@
 #include "film/media/frames.h"
 #include "film/media/ts/demuxer.h"
 #include "film/media/ts/muxer.h"
+#include "film/media/ts/nal.h"
 #include "film/media/ts/packet.h"
 
 namespace kvod::media::ts {
@@ -38,6 +39,25 @@ std::optional<SoundFormat> read_dolby_header(ByteView frame) {
   const int mixing_bits = (three_in_front ? 2 : 0) + (mode >= 4 || mode == 2 ? 2 : 0);
   return SoundFormat{kRates[rate], kMainChannels[mode] + (frame[6] >> (4 - mixing_bits) & 1),
                      AudioCodec::kAc3};
+}
+
+enum class NalKind : std::uint8_t { kSlice, kIdrSlice, kSps, kPps, kOther };
+
+NalKind h264_kind_of(ByteView nal) {
+  const int type = nal[0] & 0x1F;
+  if (type == 1 || type == 5) return type == 5 ? NalKind::kIdrSlice : NalKind::kSlice;
+  return type == 7 ? NalKind::kSps : type == 8 ? NalKind::kPps : NalKind::kOther;
+}
+
+// A clean random access picture does not count: it goes on numbering from the pictures before it,
+// which after a jump are others.
+NalKind hevc_kind_of(ByteView nal) {
+  const HevcNal type = hevc_type_of(nal);
+  if (type == HevcNal::kIdr || type == HevcNal::kIdrWithLeading) return NalKind::kIdrSlice;
+  if (type < HevcNal::kVps) return NalKind::kSlice;
+  return type == HevcNal::kSps   ? NalKind::kSps
+         : type == HevcNal::kPps ? NalKind::kPps
+                                 : NalKind::kOther;
 }
 
 }  // namespace
@@ -80,19 +100,16 @@ std::vector<Frame> unwrap_block(ByteView plaintext) {
   return frames;
 }
 
-PictureTraits traits_of(ByteView picture) {
-  enum NalType { kSlice = 1, kIdrSlice = 5, kSps = 7, kPps = 8 };
-  constexpr std::array<std::uint8_t, 3> kStartCode{0, 0, 1};
+PictureTraits traits_of(ByteView picture, VideoCodec codec) {
   PictureTraits traits;
-  for (;;) {
-    picture = {std::ranges::search(picture, kStartCode).end(), picture.end()};
-    if (picture.empty()) return traits;
-    const int type = picture[0] & 0x1F;
-    traits.idr = type == kIdrSlice;
-    traits.sps |= type == kSps;
-    traits.pps |= type == kPps;
-    if (type == kSlice || type == kIdrSlice) return traits;
+  for (ByteView nal = next_nal(picture); !nal.empty(); nal = next_nal(nal)) {
+    const NalKind kind = codec == VideoCodec::kHevc ? hevc_kind_of(nal) : h264_kind_of(nal);
+    traits.idr = kind == NalKind::kIdrSlice;
+    traits.sps |= kind == NalKind::kSps;
+    traits.pps |= kind == NalKind::kPps;
+    if (traits.idr || kind == NalKind::kSlice) break;
   }
+  return traits;
 }
 
 std::optional<SoundFormat> SoundFormat::of(ByteView frame) {

@@ -5,8 +5,8 @@
 #include "base/core/bytes.h"
 #include "base/core/title.h"
 
-// A real film's frames are H.264, with AAC, AC-3 or E-AC-3, in MPEG-TS. These are the same frames,
-// unwrapped.
+// A real film's frames are H.264 or HEVC, with AAC, AC-3 or E-AC-3, in MPEG-TS. These are the same
+// frames, unwrapped.
 namespace kvod::media::ts {
 
 using Ticks = std::int64_t;
@@ -24,7 +24,7 @@ struct Sound {
 // The sound that begins in one frame's time, and the picture that is decoded next. With B-frames,
 // that need not be the one that is shown then.
 struct Frame {
-  Bytes picture;  // an access unit in Annex B; a key frame has its SPS and PPS
+  Bytes picture;  // an access unit in Annex B; a key frame has its parameter sets
   std::vector<Sound> sounds;
   std::size_t shown_as = 0;  // the picture's place in its block, in the order of showing
   Ticks decoded_early = 0;   // before the frame's time; the same throughout a film
@@ -41,7 +41,7 @@ struct PictureTraits {
 
   bool stands_alone() const { return idr && sps && pps; }
 };
-PictureTraits traits_of(ByteView picture);
+PictureTraits traits_of(ByteView picture, VideoCodec codec = VideoCodec::kH264);
 
 struct SoundFormat {
   static constexpr int kAacSamples = 1024;

@@ -35,11 +35,11 @@ AVCodecID codec_id_of(AudioCodec codec) {
   return codec == AudioCodec::kAc3 ? AV_CODEC_ID_AC3 : AV_CODEC_ID_EAC3;
 }
 
-Muxer::Muxer(std::span<const AudioStream> audio, int tables_version)
-    : io_(av::write_to(written_)), format_(av::make_output("mpegts", *io_)) {
+Muxer::Muxer(std::span<const AudioStream> audio, VideoCodec video, int tables_version)
+    : video_(video), io_(av::write_to(written_)), format_(av::make_output("mpegts", *io_)) {
   format_->max_delay = kDelay / 2 * AV_TIME_BASE / kTicksPerSecond;  // the muxer adds it twice
   format_->avoid_negative_ts = 0;  // or early decoding would move the whole film
-  add_stream(*format_, AV_CODEC_ID_H264);
+  add_stream(*format_, codec_id_of(video));
   for (const auto& [language, traits] : audio) {
     AVStream& stream = add_stream(*format_, codec_id_of(traits.codec));
     stream.disposition = disposition_of(traits.role);
@@ -53,7 +53,7 @@ Muxer::Muxer(std::span<const AudioStream> audio, int tables_version)
 }
 
 void Muxer::write_picture(Ticks shown, Ticks decoded, ByteView picture) {
-  const bool key = traits_of(picture).idr;
+  const bool key = traits_of(picture, video_).idr;
   if (key) av_opt_set(format_->priv_data, "mpegts_flags", "+resend_headers", 0);
   write(0, shown, decoded, picture, key);
 }

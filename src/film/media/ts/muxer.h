@@ -1,7 +1,7 @@
 #pragma once
 
 #include "film/media/ts/frame.h"
-#include "film/media/ts/libav.h"
+#include "film/media/ts/video_codec.h"
 
 namespace kvod::media::ts {
 
@@ -25,7 +25,8 @@ class Muxer {
   static constexpr Ticks kEarliestDecoding = kDelay / 2;
 
   // A player reads the tables again only if their version has changed.
-  explicit Muxer(std::span<const AudioStream> audio, int tables_version = 0);
+  explicit Muxer(std::span<const AudioStream> audio, VideoCodec video = VideoCodec::kH264,
+                 int tables_version = 0);
   Muxer(const Muxer&) = delete;
 
   // Pictures come in the order of decoding, and each track's sound in order too.
@@ -39,6 +40,7 @@ class Muxer {
  private:
   void write(int stream, Ticks pts, Ticks dts, ByteView bytes, bool key);
 
+  VideoCodec video_;
   Bytes written_;
   av::Owned<AVIOContext> io_;
   av::Owned<AVFormatContext> format_;

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "base/core/bytes.h"
+
+// The NAL units of H.264 and HEVC, in the byte stream of their Annex B.
+namespace kvod::media::ts {
+
+inline constexpr std::array<std::uint8_t, 3> kStartCode{0, 0, 1};
+
+// From the header of the next unit to the end of `stream`. Empty if there is no other unit.
+inline ByteView next_nal(ByteView stream) {
+  return {std::ranges::search(stream, kStartCode).end(), stream.end()};
+}
+
+// ITU-T H.265, table 7-1. All below kVps are slices.
+enum class HevcNal : std::uint8_t {
+  kIdrWithLeading = 19,
+  kIdr = 20,
+  kVps = 32,
+  kSps = 33,
+  kPps = 34,
+  kPrefixSei = 39,
+};
+inline HevcNal hevc_type_of(ByteView nal) { return static_cast<HevcNal>(nal[0] >> 1 & 0x3F); }
+
+// Each is a whole header (ITU-T H.264, table 7-1).
+enum class H264Nal : std::uint8_t { kIdr = 0x65, kSps = 0x67, kPps = 0x68 };
+
+// Appends one unit.
+class NalWriter {
+ public:
+  NalWriter(Bytes& out, H264Nal header) : out_(out) {
+    out.insert(out.end(), {0, 0, 0, 1, static_cast<std::uint8_t>(header)});
+  }
+  NalWriter(Bytes& out, HevcNal type) : out_(out) {
+    out.insert(out.end(), {0, 0, 0, 1, static_cast<std::uint8_t>(static_cast<int>(type) << 1), 1});
+  }
+
+  // `value` has at most `count` bits.
+  void bits(int count, std::uint32_t value) {
+    pending_ = pending_ << count | value;
+    for (pending_bits_ += count; pending_bits_ >= 8;) byte(pending_ >> (pending_bits_ -= 8));
+  }
+  void flag(bool value) { bits(1, value ? 1 : 0); }
+  void golomb(std::uint32_t value) { bits(2 * std::bit_width(value + 1) - 1, value + 1); }
+  // That many numbers and then that many bits, for a run of fields that are all 0.
+  void zeros(int numbers, int flags) {
+    for (int i = 0; i < numbers; ++i) golomb(0);
+    bits(flags, 0);
+  }
+  void align() { bits((8 - pending_bits_) % 8, 0); }
+  void finish() {
+    flag(true);
+    align();
+  }
+
+  // Only where it is aligned. Breaks up anything that would look like a start code.
+  void byte(std::uint8_t value) {
+    if (zeros_ == 2 && value <= 3) {
+      out_.push_back(3);
+      zeros_ = 0;
+    }
+    out_.push_back(value);
+    zeros_ = value == 0 ? zeros_ + 1 : 0;
+  }
+
+ private:
+  Bytes& out_;
+  std::uint64_t pending_ = 0;
+  int pending_bits_ = 0;
+  int zeros_ = 0;
+};
+
+}  // namespace kvod::media::ts
