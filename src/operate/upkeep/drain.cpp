@@ -108,6 +108,7 @@ void require_sound_peers(const cluster::AdminClient& admin, const std::vector<No
 void require_room_at_peers(const cluster::AdminClient& admin, const std::vector<Node>& peers,
                            const Node& node) {
   constexpr Seconds kStartsPassIn = 10;
+  constexpr double kLeastLease = 0.001;  // one stream may be several viewers of small titles
   const Json::json_pointer reserved("/policy/reserved_streams");
   const Json::json_pointer only_on_flash("/policy/only_on_flash");
   const auto fits = [&] {
@@ -116,7 +117,7 @@ void require_room_at_peers(const cluster::AdminClient& admin, const std::vector<
       free += peer.value("capacity", 0.0) - peer.value(reserved, 0.0);
     }
     const Json own = admin.get(node, "/status");
-    return own.value(reserved, 0.0) <= free && own.value(only_on_flash, 0.0) < 1;
+    return own.value(reserved, 0.0) <= free && own.value(only_on_flash, 0.0) < kLeastLease;
   };
   await(fits, kStartsPassIn,
         fmt::format("its peers or the servers have no room for its viewers, so {} is not drained; "
