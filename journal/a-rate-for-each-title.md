@@ -5,7 +5,7 @@
 Every title cost one stream. Films of 1.3, 2.6 and 5.2 Mbit/s each got the same 13 viewers. [The types](types-for-rates-and-lengths.md) were in place,
 but no title had ever had another rate, so their arithmetic was untried.
 
-This entry covers generated films, in `plan`, `simulate` and `run`. **Ingested films still count as one stream.** The last section says what is left.
+Generated films came first, in `plan`, `simulate` and `run`, and [real films](#real-films) after them. The last section says what is left.
 
 ## What we chose
 
@@ -67,15 +67,36 @@ The whole night was planned once, before the hub's reservations and processor le
 
 Borrowing costs controls before it costs pictures, so 0.5 s is the figure to start ingest with.
 
-## Left for real films
+## Real films
 
-1. **Measure at ingest.** The least `r` for which every run of blocks has at most `r × (its length + borrow)` bytes: a leaky bucket, found by bisection over the sizes that `RateCheck` sees. Round up to a thousandth of a stream.
-2. **Scans.** A scan is leased the title's rate, and must show 4.2 pictures a second. Ingest holds a key frame to 1/4.2 s of *one stream*. A quiet film's key frame is most of its block, so at the film's own rate it needs about twice its lease.
-   Either shrink scan pictures to the measured rate, in a second pass, or store a scan rate of its own. Generated key frames are 5/16 of a block, so no run above shows this.
-3. **Store kbit/s, not streams**, in `store::Asset`, since an operator may change `bitrate_kbps`. `Title` then needs the figure too, and `LiveDirectory::merge` and `lab::ranked_catalog` turn it into a `Rate`. None means one stream.
-4. **Recordings** have no rate until they end, so they stay at one stream.
-5. **Tests.** Most real-time tests ingest tiny films, which would cost a few hundredths of a stream. Those that fill a cluster, or count on a box's memory, need a look. `ClientBuffer` searches its slots, and would hold 30 times as many, so cap its length.
-6. A box charges a block as its mean, so it may hold `borrow` more than its budget.
+| Question | Options | Choice, and why |
+|---|---|---|
+| What the rate is | The mean; the busiest second; a leaky bucket | The bucket, with the 0.5 s above, found by bisection. The same bucket replaced the check of each second against the ceiling |
+| One large block | Only the bucket, which allows twice the mean; 1.4 times | 1.4, which is within the 1.45 that the simulations tried. A jump waits for its first block |
+| Short films | The bucket alone; never under the mean | Never under the mean. A film of 5 s could borrow a tenth of itself, and flash and memory are sized by rate times length |
+| Scans | A scan rate of its own; raise the rate to the largest key frame; shrink scan pictures to the rate | Shrink them. A second rate would enter every lease of a scan at both hops, and raising the rate would double the price of a quiet film. Only a picture that the encoder cannot shrink enough raises the rate |
+| Knowing the rate before the scan track is written | Encode twice; keep a draft on disk | The draft. It takes twice the room in `$TMPDIR`, but no second encoding |
+| What the catalog stores | Streams; kbit/s | kbit/s, since an operator may change `bitrate_kbps`. None means one stream, which covers recordings and all that earlier releases stored |
+| HLS's `BANDWIDTH` for a small title | Its own peak; at least one stream | At least one stream. hls.js buffers 60 MB at the rate that it is told, so at 1.3 Mbit/s a place that is only fetched would trail by six minutes |
+| A cap on a box's memory, in seconds | Feared necessary, since `ClientBuffer` searches its slots | None. At the least rate that is 8,800 slots twice a second, by arithmetic |
+
+### A master is not encoded up
+
+CRF 20 under a cap of one stream spent 1.7 to 2 times the master's bits. The cap is now the master's own busiest 4 s. Blocks of half a second need many more key frames
+than a master has, so the cap is never under one of the master's mean key frames for each block. The fixed camera shows that.
+
+Run once each: 10 s of three clips from Debian's `opencv-doc` and `python3-imageio`, made into masters by x264 with its usual groups. Rates are of whole files, in kbit/s, and PSNR is against the master.
+
+| | Master | Before | After |
+|---|---|---|---|
+| Animation (`Megamind.avi`) | 583 | 1,089 at 48.2 dB | 614 at 45.0 dB |
+| A hand-held camera (`cockatoo.mp4`) | 1,262 | 2,120 at 50.9 dB | 1,342 at 48.1 dB |
+| A fixed camera (`vtest.avi`) | 1,105 | 2,206 at 45.7 dB | 1,585 at 43.2 dB |
+
+### What small real titles broke
+
+We expected many real-time tests to fail, since their films cost a sixteenth of a stream. Only three fill a cluster with one, and they now have a stream of about their film's size.
+`kvod drain` took under one stream on flash alone for nothing, which could now be several viewers.
 
 ## Left for large titles and slow lines
 

@@ -8,7 +8,7 @@ import pytest
 from film_checks import ffmpeg, picture_checksums
 from harness import Cluster
 from known_films import AAC, counter, make, numbers, pictures, tones
-from players import CableBox, hls_url, rtsp_url
+from players import CableBox, hls_url, rtsp_url, save_place
 from viewing import TITLE, Watcher, runs_of
 
 # `HEVC_SIZE=3840x2160` tries the same at full size, which takes some minutes.
@@ -89,7 +89,7 @@ def test_hls_has_its_very_pictures_and_says_what_they_need(cluster, master, tmp_
 
 def test_rtsp_resumes_inside_a_group(cluster, master, tmp_path):
     seen = tmp_path / "seen.ts"
-    left_at = Watcher(cluster, 3, tmp_path / "before.ts", "--start", 302).quit()
+    left_at = save_place(cluster, 3, 302)
     with CableBox(rtsp_url(cluster, 3)) as box:
         assert box.ask("PLAY") == 200
         while float(box.ask("GET_PARAMETER", "position") and box.body.split()[1]) < 15:
