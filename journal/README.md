@@ -80,6 +80,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Sealing: one cipher call a block, or one a packet](sealing-a-block.md)
 - [One box at a time](one-box-at-a-time.md)
 - [Cheaper simulated boxes](cheaper-boxes.md)
+- [Where Friday's cores go](where-fridays-cores-go.md)
 - [The cost of bytes: why a node is dearer than its model](the-cost-of-bytes.md)
 - [Film on its way in: a node's reading, a server's blocks, and flash](reading-and-sealing.md)
 

@@ -25,6 +25,11 @@ They are derived from profiles of f88545f, and have not been checked against a r
 
 Policy and joins are not charged apart, so a storm costs too little. Heartbeats are not scaled down with the audience, so an idle node costs too much.
 
+## Why `overload_test.cpp` keeps its own model
+
+We moved its six tests to this model, at the speed at which their node is as busy in normal play. Four then failed, by a few refusals or gaps: the old model charges more for parity, and queues fewer packets.
+To choose costs until they pass would change the tests' workload, so both models stay.
+
 ## What it found
 
 Three of its first 126 seeds never settled, through [a loop that the first cure had missed](a-late-node-does-less.md). With that loop cut, seeds 1 to 300 all passed.
