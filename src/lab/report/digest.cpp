@@ -1,49 +1,81 @@
 #include "lab/report/digest.h"
 
+#include <boost/pfr/core.hpp>
+
 #include "lab/history/json_file.h"
 
 namespace kvod::lab {
+namespace {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeName, role, index)
-namespace history {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, t, healed, kind, target, from)
-}  // namespace history
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Violation, promise, t, viewer, frame, what)
+using nlohmann::json;
 
-template <typename Json>
-void to_json(Json& json, const Verdict& verdict) {
-  json = {{"counts", verdict.counts}, {"examples", verdict.examples}};
-}
-// An older digest counts fewer promises.
-template <typename Json>
-void from_json(const Json& json, Verdict& verdict) {
-  const Json& counts = json.at("counts");
-  for (std::size_t promise = 0; promise < std::min(counts.size(), verdict.counts.size());
-       ++promise) {
-    counts.at(promise).get_to(verdict.counts[promise]);
+// A structure is spelled as the array of all its members. No list of members is kept here, as one
+// that fell behind would change the verdict on a run across machines.
+template <typename Value>
+concept Plain =
+    std::is_arithmetic_v<Value> || std::is_enum_v<Value> || std::same_as<Value, std::string>;
+template <typename Value>
+concept Measure = requires { Value::unit(); };
+template <typename Value>
+concept Optional = requires(Value value) { value.has_value(); };
+template <typename Value>
+concept Pair = requires(Value value) { value.second; };
+
+template <typename Value>
+json spell(const Value& value) {
+  if constexpr (Plain<Value>) {
+    return value;
+  } else if constexpr (Measure<Value>) {
+    return value / Value::unit();
+  } else if constexpr (Optional<Value>) {
+    return value ? spell(*value) : json();
+  } else if constexpr (Pair<Value>) {
+    return json::array({spell(value.first), spell(value.second)});
+  } else {
+    json parts = json::array();
+    const auto add = [&](const auto& part) { parts.push_back(spell(part)); };
+    if constexpr (std::ranges::range<Value>) {
+      std::ranges::for_each(value, add);
+    } else {
+      boost::pfr::for_each_field(value, add);
+    }
+    return parts;
   }
-  json.at("examples").get_to(verdict.examples);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Suspicion, test, violation, until, title, nodes,
-                                                title_id, last_effect)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Admission, t, viewer, node, title)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reading, film, room, titles)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stint, kind, from, until, node, title, phase, reach)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Evidence, verdict, suspicions, newcomers, faults,
-                                                nodes, nearly_full, viewers, last_frame_at,
-                                                readings, stints)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Departure, node, arrived, left)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, values)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Distribution, buckets, count, max)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    Tally, measure_from, measure_until, viewers, sessions_refused, start_ms, control_ms, save_ms,
-    behind_live_ms, scan_fps_min, frames_presented, frames_unverified, gap_frames, stall_ms,
-    interrupted, line_overruns, server_streams, interaction_streams, plant_streams,
-    plant_repair_streams, server_feedback, access_feedback, cpu_cores, synch_buffer_peak, merges,
-    merges_failed, merge_s, moves, plant_joins, server_reserved, core_groups, core_joins,
-    plant_groups_peak, flash_read_streams, flash_written, departures)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Digest, evidence, tally)
+template <typename Value>
+Value read(const json& spelled) {
+  if constexpr (Plain<Value>) {
+    return spelled.get<Value>();
+  } else if constexpr (Measure<Value>) {
+    return spelled.get<double>() * Value::unit();
+  } else if constexpr (Optional<Value>) {
+    return spelled.is_null() ? Value() : read<typename Value::value_type>(spelled);
+  } else if constexpr (Pair<Value>) {
+    return {read<std::remove_const_t<typename Value::first_type>>(spelled.at(0)),
+            read<typename Value::second_type>(spelled.at(1))};
+  } else {
+    Value value = Value();
+    const auto& parts = spelled.get_ref<const json::array_t&>();
+    std::size_t taken = 0;
+    const auto take = [&]<typename Part>(Part& part) { part = read<Part>(parts.at(taken++)); };
+    if constexpr (requires { value.clear(); }) {
+      for (; taken < parts.size(); ++taken) {
+        value.insert(value.end(), read<typename Value::value_type>(parts[taken]));
+      }
+    } else if constexpr (std::ranges::range<Value>) {
+      std::ranges::for_each(value, take);
+    } else {
+      boost::pfr::for_each_field(value, take);
+    }
+    if (taken != parts.size()) throw Error("it was made by another version of kvod");
+    return value;
+  }
+}
+
+}  // namespace
+
+static void from_json(const json& spelled, Digest& digest) { digest = read<Digest>(spelled); }
 
 Digest Digest::load(const std::filesystem::path& file) {
   auto digest = read_json<Digest>(file);
@@ -60,7 +92,7 @@ Digest Digest::load(const std::filesystem::path& file) {
 }
 
 void Digest::save(const std::filesystem::path& file) const {
-  write_text(file, nlohmann::json(*this).dump());
+  write_text(file, spell(*this).dump());
 }
 
 void Digest::merge(const Digest& other) {

@@ -4,6 +4,7 @@
 #include "lab/check/test_story.h"
 #include "lab/history/writer.h"
 #include "lab/report/assess.h"
+#include "lab/report/digest.h"
 #include "lab/report/html.h"
 #include "lab/report/report_json.h"
 #include "lab/report/targets.h"
@@ -165,6 +166,22 @@ TEST_F(Assessing, ADigestMadeBeforeTheFaultsAreKnownGivesTheSameReport) {
   const Report report = assess(merged);
   EXPECT_EQ(report.verdict.broken(), 1);
   EXPECT_EQ(report_json(report), report_json(whole()));
+}
+
+TEST_F(Assessing, ADigestKeepsWhatShowsHowFullTheClusterWas) {
+  Digest made;
+  made.evidence.stays = {{.from = 1, .until = 9, .node = 3, .streams = 2}};
+  made.evidence.standstills = {{.from = 4, .until = 5, .streams = 1}};
+  made.evidence.stints = {{.title = "film-1", .rate = from_streams(2.5)}};
+  made.save(dir / "digest.json");
+
+  const Evidence loaded = Digest::load(dir / "digest.json").evidence;
+  EXPECT_EQ(loaded.stays.at(0).node, 3);
+  EXPECT_EQ(loaded.standstills.at(0).until, 5);
+  EXPECT_EQ(to_streams(loaded.stints.at(0).rate), 2.5);
+
+  write_text(dir / "digest.json", R"({"evidence": {}, "tally": {}})");
+  EXPECT_THROW(Digest::load(dir / "digest.json"), UsageError);
 }
 
 TEST_F(Assessing, APlanHasNoFiguresThatAreCountedInFrames) {

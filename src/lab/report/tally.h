@@ -49,7 +49,7 @@ struct Tally {
   Series plant_repair_streams;
   Series server_feedback;
   Series access_feedback;
-  std::array<Series, 4> cpu_cores;  // by Role
+  std::array<Series, 4> cpu_cores = std::array<Series, 4>();  // by Role; braces crash GCC 12
   Seconds synch_buffer_peak = 0;
   std::uint64_t merges = 0;
   std::uint64_t merges_failed = 0;
