@@ -62,6 +62,8 @@ struct Save {
   Date touched{};
   std::optional<StoredGrant> grant;  // if the session was admitted
   bool is_relayed = false;  // the session plays through another node, which has been asked too
+
+  bool operator==(const Save&) const = default;
 };
 
 enum class SaveOutcome : std::uint8_t {

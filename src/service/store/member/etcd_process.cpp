@@ -53,7 +53,8 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
       "--backend-batch-limit=1000",
       fmt::format("--max-txn-ops={}", kMaxOperations),
       // The guards order compactions. Each walks every key, and rests for 10 ms after each batch.
-      "--experimental-compaction-batch-limit=20000",
+      // No save is applied during a batch, so a batch must be no longer than the rest.
+      "--experimental-compaction-batch-limit=2000",
       // A quota does not count nested puts, so it would not slow the growth. It would only keep
       // members from rejoining and nodes from enrolling.
       "--quota-backend-bytes=-1",

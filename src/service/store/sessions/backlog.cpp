@@ -32,7 +32,7 @@ void Backlog::add(Lane lane, Request request) {
     ++owed_requests_;
     return;
   }
-  Queue& waiting = lane == Lane::kResumes ? resumes_ : others_;
+  Queue& waiting = lane == Lane::kResumes ? resumes_ : lane == Lane::kOthers ? others_ : relayed_;
   if (waiting.size() >= kMaxWaiting) drop_oldest(waiting);
   waiting.push_back(std::move(request));
 }
@@ -54,7 +54,8 @@ void Backlog::fill(Time now, Store store, BatchWriter::Batch& batch) {
   const std::size_t share = store == Store::kSlow ? kKeysForOthers : kBatchKeys;
   take_newest(others_, batch, std::min(kBatchKeys, batch.size() + share));
   take_newest(resumes_, batch, kBatchKeys);
-  for (Queue* waiting : {&others_, &resumes_}) {
+  take_newest(relayed_, batch, std::min(kBatchKeys, batch.size() + share));
+  for (Queue* waiting : {&others_, &resumes_, &relayed_}) {
     while (!waiting->empty() && waiting->front().arrived < now - kAskedAgainAfter) {
       drop_oldest(*waiting);
     }

@@ -25,6 +25,7 @@ class Backlog {
     kResumes,  // a viewer waits, so these have first call on half of a batch; the newest first
     kOwed,     // the oldest first, with their repeats, and kept for as long as an election takes
     kOthers,   // the newest first, since whoever still cares will ask again
+    kRelayed,  // likewise, but only in room that is left: the box's own node mostly has a copy
   };
   struct Request {
     std::string key;
@@ -38,7 +39,9 @@ class Backlog {
   // Also drops what has waited too long.
   void fill(Time now, Store store, BatchWriter::Batch& batch);
 
-  bool empty() const { return resumes_.empty() && owed_keys_.empty() && others_.empty(); }
+  bool empty() const {
+    return resumes_.empty() && owed_keys_.empty() && others_.empty() && relayed_.empty();
+  }
   std::uint64_t dropped() const { return dropped_; }
 
  private:
@@ -50,6 +53,7 @@ class Backlog {
 
   Queue resumes_;
   Queue others_;
+  Queue relayed_;
   std::unordered_map<std::string, std::vector<Request>> owed_;
   std::deque<std::string> owed_keys_;  // by their first request
   std::size_t owed_requests_ = 0;

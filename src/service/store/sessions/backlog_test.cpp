@@ -56,6 +56,14 @@ TEST_F(BacklogTest, ASlowStoreIsGivenAllThatIsOwedButOnlyAShareOfTheRest) {
   EXPECT_EQ(next_batch(0ms).size(), Backlog::kBatchKeys);
 }
 
+TEST_F(BacklogTest, RelayedSavesWaitWhileTheNodeIsBehindWithItsOwn) {
+  add(kRelayed, "copy", 10, 0ms);
+  add(kOwed, "own", Backlog::kBatchKeys + 1, 0ms);
+  EXPECT_FALSE(next_batch(0ms).contains("copy9"));
+  EXPECT_EQ(next_batch(100ms).size(), 11);
+  EXPECT_TRUE(backlog.empty());
+}
+
 TEST_F(BacklogTest, ALongOutageLeavesNothingToMakeUp) {
   add(kOwed, "own", 30'000, 0s);
   EXPECT_EQ(backlog.dropped(), 10'000);

@@ -184,15 +184,17 @@ void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
 }
 
 void EtcdSessionStore::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
-  const auto apply = [this, save, done](ViewingRecord& record) {
+  const std::optional<PendingSaves::Done> answer = pending_saves_.add(save, std::move(done));
+  if (!answer) return;
+  const auto apply = [this, save, answer](ViewingRecord& record) {
     const Date date = clock_.date(Clock::now()).value_or(date_now());
-    return [done, outcome = record.save(save, date)](Time now) { done(now, outcome); };
+    return [answer, outcome = record.save(save, date)](Time now) { (*answer)(now, outcome); };
   };
-  const auto barred = [done](Time now) { done(now, SaveOutcome::kBarred); };
+  const auto barred = [answer](Time now) { (*answer)(now, SaveOutcome::kBarred); };
   batcher_->submit(
       keys::of(save.viewing), kViewing, anchor_of(save.viewing),
       {edit(decode_viewing, apply), if_forgotten(save.viewing.subscriber, save.began, barred)},
-      save.is_relayed ? Lane::kOthers : Lane::kOwed);
+      save.is_relayed ? Lane::kRelayed : Lane::kOwed);
 }
 
 void EtcdSessionStore::report(const SessionReport& report, std::function<void(Time)> done) {

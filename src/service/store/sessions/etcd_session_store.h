@@ -7,6 +7,7 @@
 #include "service/store/etcd/agreed_clock.h"
 #include "service/store/session_store.h"
 #include "service/store/sessions/lister.h"
+#include "service/store/sessions/pending_saves.h"
 #include "service/store/sessions/stop_list_follower.h"
 #include "service/store/store_config.h"
 
@@ -52,6 +53,7 @@ class EtcdSessionStore final : public SessionStore {
   StopListFollower stop_list_;
   Lister lister_;
   AgreedClock clock_;
+  PendingSaves pending_saves_;
   std::unique_ptr<Batcher> batcher_;
 };
 
