@@ -9,8 +9,10 @@ killed too. The machines share one kernel, its clock and its cores, and their li
 
 import collections
 import ipaddress
+import itertools
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -18,17 +20,26 @@ import time
 import tomllib
 from pathlib import Path
 
-from harness import KVOD, kvod, wait_until
+from harness import KVOD, ROOT, kvod, wait_until
 
 ROUTER = ipaddress.ip_address("10.9.0.1")
 ROUTER_MAC, MACHINE_MAC = "02:00:00:00:00:01", "02:00:00:00:00:02"
 STORE_MEMBERS = 3
 RELAYS = 13
+HOSTS_EACH = 2
+SCRIPT = ROOT / "scripts" / "machine"
 
 
 def ip(*lines, namespace=None):
     inside = ["-netns", namespace] if namespace else []
     subprocess.run(["ip", *inside, "-batch", "-"], input="\n".join(lines), text=True, check=True)
+
+
+def with_descendants(process):
+    yield process
+    for file in process.glob("task/*/children"):
+        for child in file.read_text().split():
+            yield from with_descendants(process.with_name(child))
 
 
 class Machine:
@@ -37,7 +48,7 @@ class Machine:
     def __init__(self, number, role, index, out):
         self.role, self.index = role, index
         self.name, self.address = f"{role}-{index}", ROUTER + 1 + number
-        self.log = out / f"{self.name}.log"
+        self.site = out / "machines" / self.name
         self.process = None
         ip(f"netns add {self.name}",
            f"link add name {self.name} address {ROUTER_MAC} up type veth"
@@ -48,11 +59,12 @@ class Machine:
            f"neighbor add {ROUTER} lladdr {ROUTER_MAC} dev eth0",
            f"route add default via {ROUTER} dev eth0 onlink", namespace=self.name)
 
-    def start(self, *arguments):
-        arguments = arguments or ("--id", self.index)
-        command = ["ip", "netns", "exec", self.name, KVOD, self.role, *map(str, arguments)]
-        with self.log.open("a") as log:
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+    def run(self, verb, *arguments):
+        command = ["ip", "netns", "exec", self.name, SCRIPT, verb, self.site, *map(str, arguments)]
+        return subprocess.Popen(command, env={**os.environ, "KVOD": KVOD}, start_new_session=True)
+
+    def start(self):
+        self.process = self.run("nodes", self.address)
 
     def inflict(self, kind):
         if kind == "kill":
@@ -73,8 +85,7 @@ class Machine:
     def totals(self):
         """Its seconds of CPU so far, etcd's included, and the megabits it has sent and received."""
         process = Path(f"/proc/{self.process.pid}")
-        children = "".join(file.read_text() for file in process.glob("task/*/children")).split()
-        stats = (Path(f"/proc/{pid}/stat").read_text().split() for pid in [process.name, *children])
+        stats = ((each / "stat").read_text().split() for each in with_descendants(process))
         ticks = sum(int(stat[13]) + int(stat[14]) for stat in stats)
         link = (process / "net" / "dev").read_text().split("eth0:")[1].split()
         return ticks / os.sysconf("SC_CLK_TCK"), int(link[8]) * 8e-6, int(link[0]) * 8e-6
@@ -102,7 +113,24 @@ def lay_out(scenario_file, machines, site):
     listing.write_text("".join(
         f"{key} = {[str(machine.address) for machine in machines[role]]}\n"
         for key, role in keys.items()))
-    kvod("lay-out", scenario_file, "--machines", listing, "--out", site)
+    nodes = kvod("lay-out", scenario_file, "--machines", listing, "--out", site).stdout
+    (site / "nodes.txt").write_text(nodes)
+    for machine in itertools.chain(*machines.values()):
+        shutil.copytree(site, machine.site)
+
+
+def fetch_results(machines, results):
+    for role, some in machines.items():
+        archives = [results / machine.name / "run.tar.xz" for machine in some]
+        packers = []
+        for machine, archive in zip(some, archives):
+            archive.parent.mkdir(parents=True)
+            packers.append(machine.run("pack", archive))
+        for packer, archive in zip(packers, archives):
+            assert packer.wait() == 0
+            subprocess.run(["tar", "--extract", "--file", archive], cwd=archive.parent, check=True)
+        sizes = [archive.stat().st_size // 1000 for archive in archives]
+        print(f"{len(some)} x {role}: results of {sum(sizes)} kB in all; at most {max(sizes)} kB")
 
 
 def find_target(target, machines):
@@ -148,19 +176,20 @@ def show_load(machines, seconds):
 
 
 def play(scenario_file, scenario, machines, out, merge_flags):
-    site, digests, hosts = out / "site", out / "digests", machines["boxes"]
+    site, results, hosts = out / "site", out / "results", machines["boxes"]
     os.environ["KVOD_CLUSTER"] = str(site)
     lay_out(scenario_file, machines, site)
+    began = time.time()
     for role in "relay", "access", "server", "store":
         for machine in machines[role]:
             machine.start()
     wait_until(lambda: kvod("status", expect=None).returncode == 0)
+    print(f"healthy {time.time() - began:.0f} s after a cold start", flush=True)
 
     start = int(time.time()) + 5 + len(hosts) // 20
     run = [scenario_file, "--start", start]
     for host in hosts:
-        host.start(*run, "--host", host.index, "--hosts", len(hosts), "--out", out / host.name,
-                   "--digest", digests)
+        host.process = host.run("boxes", host.index, len(hosts), HOSTS_EACH, *run)
 
     measured_s = scenario["duration_s"] - scenario["measure_from_s"]
     sleep_until(start + scenario["measure_from_s"])
@@ -170,9 +199,10 @@ def play(scenario_file, scenario, machines, out, merge_flags):
     faults = out / "faults.jsonl"
     faults.write_text("".join(make_faults([relay_fault, *scenario["fault"]], machines, start)))
     for host in hosts:
-        assert host.process.wait() == 0, host.log.read_text()[-500:]
+        assert host.process.wait() == 0
 
-    merge = ["merge", *run, digests, site / "run", "--faults", faults, "--out", out / "merged"]
+    fetch_results(machines, results)
+    merge = ["merge", *run, results, "--faults", faults, "--out", out / "merged"]
     return subprocess.run([KVOD, *map(str, merge), *merge_flags]).returncode
 
 

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import subprocess
+import tarfile
 import time
 
 import pytest
@@ -80,3 +81,31 @@ def test_a_bad_list_of_machines_is_refused(tmp_path, text, cause):
     (tmp_path / "machines.toml").write_text(text)
     lay_out = ["lay-out", SMALL, "--machines", tmp_path / "machines.toml", "--out", tmp_path]
     assert cause in kvod(*lay_out, expect=2).stderr
+
+
+def machine(*arguments, program):
+    return subprocess.run([ROOT / "scripts" / "machine", *map(str, arguments)],
+                          env={**os.environ, "KVOD": program}, capture_output=True, text=True)
+
+
+def test_machines_start_each_node_and_each_box_host_once_and_pack_what_those_leave(tmp_path):
+    (tmp_path / "nodes.txt").write_text("10.0.0.1 store 0\n10.0.0.11 store 1\n10.0.0.1 relay 2\n")
+    assert machine("nodes", tmp_path, "10.0.0.1", program="echo").returncode == 0
+    for number in range(3):
+        assert machine("boxes", tmp_path, number, 3, 2, SMALL, program="echo").returncode == 0
+    assert machine("pack", tmp_path, tmp_path / "run.tar.xz", program="echo").returncode == 0
+
+    with tarfile.open(tmp_path / "run.tar.xz") as packed:
+        logs = {each.name: packed.extractfile(each).read() for each in packed if each.isfile()}
+    for host in range(6):
+        assert b"--host %d --hosts 6" % host in logs.pop(f"run/boxes-{host}.log")
+    assert logs.keys() == {"run/store-0.log", "run/relay-2.log"}
+
+
+def test_a_machine_says_why_it_has_not_done_its_part(tmp_path):
+    assert "no nodes.txt" in machine("nodes", tmp_path, "10.0.0.1", program="echo").stderr
+    (tmp_path / "nodes.txt").write_text("10.0.0.1 store 0\n")
+    assert "no node at 10.0.0.2" in machine("nodes", tmp_path, "10.0.0.2", program="echo").stderr
+    assert "from 0 to" in machine("boxes", tmp_path, 3, 3, 1, SMALL, program="echo").stderr
+    failed = machine("nodes", tmp_path, "10.0.0.1", program="false")
+    assert failed.returncode == 1 and "processes failed" in failed.stderr
