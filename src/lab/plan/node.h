@@ -51,6 +51,7 @@ struct Nodes::Server : Node, sharing::ServerEffects {
   void run_turn(Seconds until);
 
   std::optional<sharing::ServerPolicy> policy;
+  Rate reserved;  // as its latest turn began
   Mail<sharing::ToServer> inbox;
   Mail<sharing::ToAccess> outbox;
 };

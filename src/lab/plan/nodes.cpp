@@ -59,14 +59,14 @@ bool Nodes::share_a_server(TitleId one, TitleId other) const {
 void Nodes::add_scan(int node, TitleId title, std::optional<ServerId> server, Seconds from,
                      Seconds until) {
   access_[node]->meter.add_scan(title, from, until);
-  if (server) servers_[raw(*server)]->meter.add_scan(title, from, until);
+  if (server) servers_scans_.push_back({*server, title, from, until});
 }
 
 Seconds Nodes::queue_burst(NodeName name, Seconds film, Seconds now) {
   const ClusterSpec& cluster = scenario_.cluster;
   const double spare =
       name.role == Role::kServer
-          ? cluster.server_streams - to_streams(servers_[name.index]->policy->load().reserved)
+          ? cluster.server_streams - to_streams(servers_[name.index]->reserved)
           : cluster.access_streams -
                 to_streams(access(name.index).figures(to_time(now)).reserved_streams);
   Node& node = node_of(name);
@@ -76,6 +76,7 @@ Seconds Nodes::queue_burst(NodeName name, Seconds film, Seconds now) {
 }
 
 void Nodes::stop(NodeName name, Seconds now) {
+  await_servers();
   Node& node = node_of(name);
   node.up = false;
   node.meter.stop_all(to_time(now));
@@ -86,6 +87,7 @@ void Nodes::stop(NodeName name, Seconds now) {
 }
 
 void Nodes::notice_stopped(NodeName name, Seconds now) {
+  await_servers();
   if (name.role == Role::kAccess) {
     for (const auto& server : servers_) {
       if (server->up) server->policy->node_down(to_time(now), AccessId(name.index));
@@ -98,6 +100,7 @@ void Nodes::notice_stopped(NodeName name, Seconds now) {
 }
 
 void Nodes::start(NodeName name, Seconds now) {
+  await_servers();
   const ClusterSpec& cluster = scenario_.cluster;
   node_of(name).up = true;
   if (name.role == Role::kServer) {
@@ -133,6 +136,7 @@ void Nodes::connect(int server, int access, Seconds now) {
 }
 
 int Nodes::busiest(Role role, Seconds now) {
+  await_servers();
   const auto count = static_cast<int>(role == Role::kServer ? servers_.size() : access_.size());
   std::pair<std::size_t, int> most{0, 0};
   for (int index = 0; index < count; ++index) {
@@ -145,18 +149,28 @@ void Nodes::tell(int node, Seconds at, std::function<void(sharing::AccessPolicy&
   access_[node]->calls.emplace_back(at, std::move(call));
 }
 
+void Nodes::await_servers() {
+  servers_turn_.wait();
+  for (const auto& [server, title, from, until] : std::exchange(servers_scans_, {})) {
+    servers_[raw(server)]->meter.add_scan(title, from, until);
+  }
+}
+
 std::vector<Answer> Nodes::run_turn(Seconds until) {
   const auto each = [until](const auto& nodes, const auto& peers) {
     for (const auto& peer : peers) {
-      for (const auto& letter : peer->outbox) nodes[letter.to]->inbox.push_back(letter);
+      for (auto& letter : peer->outbox) nodes[letter.to]->inbox.push_back(std::move(letter));
       peer->outbox.clear();
     }
+    // Nodes differ in size, and in when they have much to do, so threads take them one by one.
     tbb::parallel_for(
         std::size_t{0}, nodes.size(), [&](std::size_t index) { nodes[index]->run_turn(until); },
-        tbb::static_partitioner());
+        tbb::simple_partitioner());
   };
+  await_servers();
   each(access_, servers_);
-  each(servers_, access_);
+  for (const auto& server : servers_) server->reserved = server->policy->load().reserved;
+  servers_turn_.run([this, each] { each(servers_, access_); });
   std::vector<Answer> answers;
   for (const auto& node : access_) {
     answers.insert(answers.end(), node->answers.begin(), node->answers.end());

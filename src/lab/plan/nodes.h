@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tbb/task_group.h>
+
 #include <functional>
 #include <memory>
 
@@ -27,7 +29,8 @@ struct Answer {
 // The production policies of all servers and access nodes, joined by links that only delay.
 //
 // Time goes in turns, so that nodes can run side by side: first the access nodes, then the servers.
-// What a server says therefore reaches an access node only in the next turn.
+// What a server says therefore reaches an access node only in the next turn. The servers' part goes
+// on after run_turn() has returned, while the viewers act, so nothing that viewers ask reads them.
 class Nodes {
  public:
   static constexpr Seconds kTurn = 0.125;
@@ -65,7 +68,14 @@ class Nodes {
   struct Node;
   struct Server;
   struct Access;
+  struct Scan {
+    ServerId server;
+    TitleId title;
+    Seconds from;
+    Seconds until;
+  };
 
+  void await_servers();
   Node& node_of(NodeName name) const;
   void connect(int server, int access, Seconds now);
   void mount_flash(int node, Seconds now);
@@ -81,7 +91,9 @@ class Nodes {
   absl::flat_hash_map<TitleId, std::vector<ServerId>> holders_;
   std::vector<std::unique_ptr<Server>> servers_;
   std::vector<std::unique_ptr<Access>> access_;
-  double most_reserved_ = 0;  // on all servers together
+  double most_reserved_ = 0;         // on all servers together
+  std::vector<Scan> servers_scans_;  // not yet on their meters
+  tbb::task_group servers_turn_;
 };
 
 }  // namespace kvod::lab::plan

@@ -8,6 +8,7 @@
 namespace kvod::lab::plan {
 
 void Nodes::sample(Seconds now) {
+  await_servers();
   const bool measured = now >= scenario_.measure_from;
   double all_reserved = 0;
   for (const auto& server : servers_) {
@@ -39,6 +40,7 @@ void Nodes::sample(Seconds now) {
 }
 
 void Nodes::report(Report& report, Docket& docket) {
+  await_servers();
   const Seconds measured = scenario_.duration - scenario_.measure_from;
   const auto keep_most = [&](const std::string& key, double value) {
     report.counters[key] = std::max(report.counters[key], value);
