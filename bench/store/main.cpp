@@ -22,7 +22,8 @@ void sleep_for(Seconds time) { std::this_thread::sleep_for(to_duration(time)); }
 
 class Bench {
  public:
-  explicit Bench(Savers::Size size) : savers_(store_.start_all().config(), size) {
+  Bench(Savers::Size size, bool shows_parts)
+      : shows_parts_(shows_parts), savers_(store_.start_all().config(), size) {
     for (const std::size_t member : {0, 1, 2}) store_.copy_disk(member);
     fmt::print("{:9} {:>7} {:>16} {:>16} {:>5} {:>6} {:>8}\n", "", "saves/s", "save p50 p99 max",
                "recall, in ms", "cores", "db MB", "back, s");
@@ -106,9 +107,22 @@ class Bench {
                summarize(tally.recall_waits), (store_.cpu_time() - cpu_before) / length,
                probe_members(store_.config())[0].database_bytes / 1'000'000,
                std::exchange(back_after_, ""));
+    if (shows_parts_) show_parts(tally.save_waits);
     std::fflush(stdout);
   }
 
+  // In the order of their answers, so that a slow spell shows when it came and how long it lasted.
+  static void show_parts(std::vector<Seconds> waits) {
+    constexpr std::ptrdiff_t kParts = 30;
+    const std::ptrdiff_t size = std::ssize(waits) / kParts;
+    for (auto part = waits.begin(); size > 0 && waits.end() - part >= size; part += size) {
+      std::sort(part, part + size);
+      fmt::print(" {:.0f}", 1e3 * part[size * 99 / 100]);
+    }
+    fmt::print("\n");
+  }
+
+  bool shows_parts_;
   RealStore store_;
   Savers savers_;
   std::string back_after_;
@@ -129,9 +143,11 @@ int run_bench(int argc, char** argv) {
                      "Boxes come in these seconds and back off, and only the faults below");
   app.add_option("--compaction", evening.compaction, "Seconds after a compaction")->needs(ramp);
   app.add_option("--death", evening.death, "Seconds after the leader's death")->needs(ramp);
+  bool shows_parts = false;
+  app.add_flag("--parts", shows_parts, "Also give p99 for each thirtieth of a phase");
   CLI11_PARSE(app, argc, argv);
   if (*ramp) size.evening = to_duration(evening.ramp);
-  Bench bench(size);
+  Bench bench(size, shows_parts);
   const bool kept_all = *ramp ? bench.run_evening(evening) : bench.run(to_duration(evening.rest));
   return kept_all ? 0 : 1;
 }
