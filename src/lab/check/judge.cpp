@@ -118,7 +118,8 @@ class Judge {
     for (const Outage& outage : outages_) {
       if (t < outage.from || t >= film_back_at(outage, suspicion) || !stops_film(outage)) continue;
       const auto [role, index] = outage.target;
-      if (role == Role::kAccess && same_hub(index, suspicion.nodes.back())) {
+      if (role == Role::kAccess && !suspicion.nodes.empty() &&
+          same_hub(index, suspicion.nodes.back())) {
         access_nodes.insert(index);
       }
       if (role == Role::kServer && holds(index, suspicion.title)) servers.insert(index);
@@ -181,6 +182,7 @@ class Judge {
   // was full, and otherwise its film's servers, which only a film that has no others must also
   // need. A wait during an outage is not for capacity.
   std::optional<std::string> queue_jumper(const Suspicion& suspicion) const {
+    if (suspicion.nodes.empty()) return std::nullopt;
     const Seconds from = suspicion.violation.t;
     const int node = suspicion.nodes.back();
     const std::vector<int>* holders = holders_of(suspicion.title);

@@ -83,9 +83,7 @@ Digest Digest::load(const std::filesystem::path& file) {
   const auto named = [](const history::Fault& one) { return one.target.role <= Role::kBoxes; };
   if (!std::ranges::all_of(digest.evidence.verdict.examples, sound) ||
       !std::ranges::all_of(digest.evidence.faults, named) ||
-      !std::ranges::all_of(digest.evidence.suspicions, [&](const Suspicion& one) {
-        return sound(one.violation) && !one.nodes.empty();
-      })) {
+      !std::ranges::all_of(digest.evidence.suspicions, sound, &Suspicion::violation)) {
     throw UsageError("{} is damaged", file.string());
   }
   return digest;

@@ -168,6 +168,14 @@ TEST_F(Assessing, ADigestMadeBeforeTheFaultsAreKnownGivesTheSameReport) {
   EXPECT_EQ(report_json(report), report_json(whole()));
 }
 
+TEST_F(Assessing, ADigestMayTellOfANewcomerWhoNeverHadANode) {
+  Story(viewers, 3).wait(70).note(Open{"film-1", 0}).note(Refused{"the service is full"});
+  write(dir / "host", "viewers", viewers);
+  write_digest(dir / "host", dir / "digest.json");
+  EXPECT_THAT(Digest::load(dir / "digest.json").evidence.suspicions,
+              testing::Contains(testing::Field(&Suspicion::nodes, testing::IsEmpty())));
+}
+
 TEST_F(Assessing, ADigestKeepsWhatShowsHowFullTheClusterWas) {
   Digest made;
   made.evidence.stays = {{.from = 1, .until = 9, .node = 3, .streams = 2}};
