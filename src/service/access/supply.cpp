@@ -89,8 +89,9 @@ bool Supply::repair(Time now, const Session& session, const wire::BlockName& nam
 }
 
 std::vector<BlockRange> Supply::pins(Time now, TitleId title, Track track) const {
-  std::vector<BlockRange> pins = sender_.awaited(title, track);
-  for (const sharing::RingView& ring : policy_.rings(title, track, now)) pins.push_back(ring.held);
+  std::vector<BlockRange> pins = policy_.held(title, track, now);
+  const std::vector<BlockRange> awaited = sender_.awaited(title, track);
+  pins.insert(pins.end(), awaited.begin(), awaited.end());
   return pins;
 }
 

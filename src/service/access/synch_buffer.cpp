@@ -60,8 +60,7 @@ bool SynchBuffer::put(Time now, wire::BlockRef block, ByteCount film) {
   abandon(name);
   if (holds(name)) return true;
   if (!take_room(now, room_for(film))) return false;
-  entries_[name] = {std::move(block), room_for(film), used_at(now, name)};
-  titles_[name.title].emplace(name.track, name.index);
+  blocks_.insert(name, {std::move(block), room_for(film), used_at(now, name)});
   return true;
 }
 
@@ -78,67 +77,39 @@ bool SynchBuffer::take_room(Time now, Duration film) {
 }
 
 wire::BlockRef SynchBuffer::use(Time now, const wire::BlockName& name) {
-  Entry* entry = find(name);
+  Entry* entry = blocks_.find(name);
   if (entry == nullptr) return nullptr;
   entry->used = used_at(now, name);
   return entry->block;
 }
 
-const SynchBuffer::Entry* SynchBuffer::find(const wire::BlockName& name) const {
-  const auto found = entries_.find(name);
-  return found == entries_.end() ? nullptr : &found->second;
-}
-
-SynchBuffer::Entry* SynchBuffer::find(const wire::BlockName& name) {
-  return const_cast<Entry*>(std::as_const(*this).find(name));
-}
-
-bool SynchBuffer::holds_any(const wire::BlockName& from, BlockIndex until) const {
-  const auto found = titles_.find(from.title);
-  if (found == titles_.end()) return false;
-  const auto first = found->second.lower_bound({from.track, from.index});
-  return first != found->second.end() && *first < Place{from.track, until};
-}
-
 void SynchBuffer::doubt(const wire::BlockName& name, const Title& title) {
-  Entry* entry = find(name);
+  Entry* entry = blocks_.find(name);
   if (entry == nullptr || ++entry->doubts != 2) return;
   if (Bytes plaintext; media::unseal(title, *entry->block, plaintext)) return;
   ++counters_["blocks_damaged"];
   erase(name);
 }
 
-// Steps over each pinned range at once, so that it costs the spare blocks and not all of them.
 void SynchBuffer::list_spares(Time now, TitleId title, Track track,
                               std::vector<Spare>& spares) const {
-  const auto& blocks = titles_.at(title);
-  auto next = blocks.lower_bound({track, 0});
-  const auto is_before = [&](BlockIndex block) {
-    return next != blocks.end() && *next < Place{track, block};
-  };
-  if (!is_before(kLastBlock)) return;
+  if (!blocks_.holds_any(title, track)) return;
   std::vector<BlockRange> pins = readers_.pins(now, title, track);
   std::ranges::sort(pins, {}, &BlockRange::from);
-  pins.push_back({kLastBlock, kLastBlock});
-  for (const BlockRange& pin : pins) {
-    for (; is_before(pin.from); ++next) {
-      const wire::BlockName name{title, track, next->second};
-      spares.push_back({entries_.at(name).used, name});
-    }
-    if (is_before(pin.until)) next = blocks.lower_bound({track, pin.until});
+  BlockSet pinned;
+  for (const BlockRange pin : pins) pinned.insert(pin);
+  for (const BlockIndex block : blocks_.list(title, track, pinned)) {
+    const wire::BlockName name{title, track, block};
+    spares.push_back({blocks_.find(name)->used, name});
   }
 }
 
 // The spares of the next titles in `round`, which starts afresh when it is over.
 std::vector<SynchBuffer::Spare> SynchBuffer::list_next(Time now, std::vector<TitleId>& round,
                                                        std::size_t titles) const {
-  if (round.empty()) {
-    std::ranges::copy(std::views::keys(titles_), std::back_inserter(round));
-    std::ranges::sort(round);
-  }
+  if (round.empty()) round = blocks_.titles();
   std::vector<Spare> spares;
   for (; titles > 0 && !round.empty(); --titles, round.pop_back()) {
-    if (!titles_.contains(round.back())) continue;
     for (const Track track : {Track::kPlay, Track::kScan}) {
       list_spares(now, round.back(), track, spares);
     }
@@ -154,7 +125,7 @@ void SynchBuffer::refresh_spares(Time now) {
   while (may_list_after_ <= now && outworn()) {
     listed_at_ = now;
     // The lists of one round may follow each other at once.
-    const Duration round = kListInterval * static_cast<int>(titles_.size() / kTitlesListed);
+    const Duration round = kListInterval * static_cast<int>(blocks_.count_titles() / kTitlesListed);
     may_list_after_ = std::max(may_list_after_, now - round) + kListInterval;
     spares_ = list_next(now, to_list_, kTitlesListed);
     std::ranges::sort(spares_, std::greater{});
@@ -173,15 +144,16 @@ bool SynchBuffer::evict_spare(Time now) {
 
 // Of the fullest title. What is only kept in case somebody comes for it goes before all else.
 std::vector<SynchBuffer::Spare> SynchBuffer::list_least_pressing(Time now) const {
-  const auto& [title, blocks] = *std::ranges::max_element(
-      titles_, {}, [](const auto& each) { return std::pair(each.second.size(), each.first); });
+  const TitleId title = blocks_.fullest_title();
   const std::vector<sharing::Reading> readings = readers_.readings(now, title);
   std::vector<std::pair<Time, Spare>> ranked;
-  for (const auto& [track, block] : blocks) {
-    const Entry& entry = entries_.at({title, track, block});
-    Time read_at = track == Track::kPlay ? sharing::read_at(readings, block) : kNever;
-    if (entry.used > now - kRepairsCome) read_at = std::min(read_at, now + kPerhapsAskedIn);
-    ranked.emplace_back(read_at, Spare{entry.used, {title, track, block}});
+  for (const Track track : {Track::kPlay, Track::kScan}) {
+    for (const BlockIndex block : blocks_.list(title, track)) {
+      const Entry& entry = *blocks_.find({title, track, block});
+      Time read_at = track == Track::kPlay ? sharing::read_at(readings, block) : kNever;
+      if (entry.used > now - kRepairsCome) read_at = std::min(read_at, now + kPerhapsAskedIn);
+      ranked.emplace_back(read_at, Spare{entry.used, {title, track, block}});
+    }
   }
   const auto last = ranked.begin() + static_cast<std::ptrdiff_t>(ranked.size() / kPartRanked) + 1;
   std::ranges::partial_sort(ranked, last, [](const auto& a, const auto& b) {
@@ -194,7 +166,7 @@ std::vector<SynchBuffer::Spare> SynchBuffer::list_least_pressing(Time now) const
 }
 
 bool SynchBuffer::evict_pinned(Time now) {
-  while (!titles_.empty()) {
+  while (blocks_.count_titles() > 0) {
     if (least_pressing_.empty() || ranked_at_ < now - kRankingLifetime) {
       least_pressing_ = list_least_pressing(now);
       ranked_at_ = now;
@@ -212,23 +184,18 @@ bool SynchBuffer::evict_pinned(Time now) {
 bool SynchBuffer::evict_next(std::vector<Spare>& list) {
   const Spare spare = list.back();
   list.pop_back();
-  const Entry* entry = find(spare.name);
+  const Entry* entry = blocks_.find(spare.name);
   if (entry == nullptr || entry->used != spare.used) return false;
   erase(spare.name);
   return true;
 }
 
 void SynchBuffer::tidy(Time now) {
-  for (const Spare& spare : list_next(now, to_tidy_, titles_.size() / kTidyRounds + 1)) {
+  for (const Spare& spare : list_next(now, to_tidy_, blocks_.count_titles() / kTidyRounds + 1)) {
     if (spare.used < now - kKeepSpare) erase(spare.name);
   }
 }
 
-void SynchBuffer::erase(const wire::BlockName& name) {
-  const auto title = titles_.find(name.title);
-  held_ -= entries_.extract(name).mapped().film;
-  title->second.erase({name.track, name.index});
-  if (title->second.empty()) titles_.erase(title);
-}
+void SynchBuffer::erase(const wire::BlockName& name) { held_ -= blocks_.extract(name).film; }
 
 }  // namespace kvod::access

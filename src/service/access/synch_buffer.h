@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <vector>
@@ -10,6 +9,7 @@
 #include "base/core/units.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/block.h"
+#include "service/access/block_table.h"
 #include "service/sharing/reading.h"
 
 namespace kvod {
@@ -46,9 +46,11 @@ class SynchBuffer {
   // `film` is what the block counts for. False if no room could be made.
   bool put(Time now, wire::BlockRef block, ByteCount film);
   wire::BlockRef use(Time now, const wire::BlockName& name);  // null if absent
-  bool holds(const wire::BlockName& name) const { return find(name) != nullptr; }
+  bool holds(const wire::BlockName& name) const { return blocks_.find(name) != nullptr; }
   // Of the blocks of that track from `from` up to `until`.
-  bool holds_any(const wire::BlockName& from, BlockIndex until) const;
+  bool holds_any(const wire::BlockName& from, BlockIndex until) const {
+    return blocks_.holds_any(from, until);
+  }
 
   // A box that cannot open a block asks for all of it, again and again. Opening every block here
   // would cost too much, so one is opened only when it is doubted twice, and dropped if damaged.
@@ -63,14 +65,7 @@ class SynchBuffer {
 
  private:
   // Sizes are counted in whole nanoseconds of one stream, so that a block frees what it took.
-  struct Entry {
-    wire::BlockRef block;
-    Duration film;
-    Time used;
-    std::uint32_t doubts = 0;
-  };
-  using Place = std::pair<wire::Track, BlockIndex>;
-  using Places = absl::btree_set<Place>;
+  using Entry = BlockTable::Entry;
   struct Spare {
     Time used;
     wire::BlockName name;
@@ -78,8 +73,6 @@ class SynchBuffer {
     auto operator<=>(const Spare&) const = default;
   };
 
-  const Entry* find(const wire::BlockName& name) const;
-  Entry* find(const wire::BlockName& name);
   void list_spares(Time now, TitleId title, Track track, std::vector<Spare>& spares) const;
   std::vector<Spare> list_next(Time now, std::vector<TitleId>& round, std::size_t titles) const;
   void refresh_spares(Time now);
@@ -93,10 +86,7 @@ class SynchBuffer {
   Duration budget_;
   Readers& readers_;
   transport::Counters& counters_;
-  // Nothing may depend on the order of these. A block is looked up many times as often as a title
-  // is walked, and a tree of them all would miss the cache at every level.
-  absl::flat_hash_map<wire::BlockName, Entry> entries_;
-  absl::flat_hash_map<TitleId, Places> titles_;
+  BlockTable blocks_;
   absl::flat_hash_map<wire::BlockName, Duration> begun_;
   Duration held_{};
   Duration peak_{};

@@ -113,17 +113,27 @@ void AccessPolicy::advance(Time now) {
 }
 Time AccessPolicy::deadline() const { return state_->deadline(); }
 
+std::vector<BlockRange> AccessPolicy::held(TitleId title, Track track, Time now) const {
+  const Film* film = state_->find(title);
+  if (film == nullptr || film->is_resident(track)) return {};
+  if (track == Track::kScan) return std::vector(film->whole ? 1 : 0, film->all());
+  std::vector<BlockRange> runs;
+  runs.reserve(film->holds.size());
+  const Timeline timeline = film->timeline;  // a copy, so that its divisions can leave the loop
+  for (const Hold& hold : film->holds) {
+    const BlockRange run = hold.present(timeline, now, kLinger);
+    if (!run.empty()) runs.push_back(run);
+  }
+  return runs;
+}
+
 std::vector<RingView> AccessPolicy::rings(TitleId title, Track track, Time now) const {
   std::vector<RingView> views;
   const Film* film = state_->find(title);
-  if (film == nullptr || film->is_resident(track)) return views;
-  BlockSet held;
-  if (track == Track::kScan) {
-    if (film->whole) held = film->all();
-  } else {
-    for (const Hold& hold : film->holds) held.insert(hold.present(film->timeline, now, kLinger));
-  }
-  for (const BlockRange run : held) views.push_back({run});
+  if (film == nullptr) return views;
+  BlockSet blocks;
+  for (const BlockRange run : held(title, track, now)) blocks.insert(run);
+  for (const BlockRange run : blocks) views.push_back({run});
   for (const Feed& feed : film->feeds) {
     if (feed.state != Feed::State::kGranted || feed.track != track) continue;
     const BlockIndex last = film->coming(feed.phase, now).from - 1;

@@ -171,6 +171,8 @@ class AccessPolicy {
 
   // In order of position.
   std::vector<RingView> rings(TitleId title, Track track, Time now) const;
+  // The blocks of those rings, in runs that may overlap and are in no order. It costs far less.
+  std::vector<BlockRange> held(TitleId title, Track track, Time now) const;
   // When the plant's streams will next send each block, and at once for the `overdue`.
   std::vector<Reading> readings(TitleId title, BlockSet overdue, Time now) const;
   std::optional<ViewerView> view(ViewerId viewer, Time now) const;
