@@ -52,7 +52,7 @@ void Sender::ride(Time now, StreamId id, sharing::RiderId rider, const BlockSet&
   if (stream.ride(now, rider_of(*client, rider), blocks)) {
     client->seats[stream.course().title].push_back({rider, &stream});
   }
-  ticks_.fire_soon(stream);
+  review_soon(now, stream);
 }
 
 // The streams of a recording that is extended may run on to its new end.
@@ -230,6 +230,11 @@ void Sender::hear(Time /*now*/, const report::LineBusy& report) {
 
 void Sender::hear(Time /*now*/, const report::Event& report) { ++depot_.counters[report.counter]; }
 
+void Sender::review_soon(Time now, Stream& stream) {
+  const Time at = stream.review_at();
+  at <= now ? ticks_.fire_soon(stream) : ticks_.set(stream, at);
+}
+
 void Sender::tick(Time now, Stream& stream) {
   const Stream::Outcome outcome = stream.advance(now);
   for (const sharing::RiderId rider : outcome.finished) {
@@ -269,7 +274,7 @@ Rider& Sender::rider_of(Client& client, sharing::RiderId id) const {
 
 void Sender::unseat(Time now, Client& client, Seat seat) {
   seat.stream->remove(now, seat.rider);
-  ticks_.fire_soon(*seat.stream);
+  review_soon(now, *seat.stream);
   const auto of_title = client.seats.find(seat.stream->course().title);
   of_title->second.erase(std::ranges::find(of_title->second, seat));
   if (of_title->second.empty()) client.seats.erase(of_title);

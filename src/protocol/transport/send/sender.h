@@ -123,6 +123,7 @@ class Sender final : public sharing::Streams {
   Time shown_at(Time now, const Client& client, const wire::BlockName& name) const;
   void unseat(Time now, Client& client, Seat seat);
   void retire_feed(Client& client, sharing::RiderId rider);
+  void review_soon(Time now, Stream& stream);
   void tick(Time now, Stream& stream);
 
   Hop hop_;

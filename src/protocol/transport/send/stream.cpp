@@ -9,7 +9,6 @@ namespace kvod::transport {
 namespace {
 
 using namespace std::chrono_literals;
-using std::views::values;
 
 // So long before a block falls due, the source is told of it and its riders join the group.
 constexpr Seconds kNotice = 0.9;
@@ -26,6 +25,10 @@ constexpr Duration kGrace = 500ms;
 // No block that came from its source in time is still going out so long after the next fell due.
 constexpr Duration kArrears = 400ms;
 constexpr Duration kArrearsPoll = 100ms;
+// An advance walks all the riders, and in a storm some change in every tick. So a stream rests a
+// tick for so many of them, which keeps its walks to about a hundredth of the time.
+constexpr std::ptrdiff_t kRidersForATick = 200;
+constexpr Duration kLongestRest = 40ms;
 
 }  // namespace
 
@@ -48,10 +51,23 @@ Stream::Stream(Time now, Surroundings& around, const Course& course, const Timel
       timeline_(timeline),
       head_(due_until(timeline, course.phase, now)) {}
 
+const Stream::Seat* Stream::seat_of(sharing::RiderId rider) const {
+  return std::ranges::lower_bound(rides_, rider, {}, &Seat::rider);
+}
+
+Stream::Ride& Stream::ride_of(sharing::RiderId rider) const {
+  const Seat* seat = seat_of(rider);
+  ensure(seat != rides_.end() && seat->rider == rider, "the rider is on the stream");
+  return *seat->ride;
+}
+
 bool Stream::ride(Time now, Rider& rider, const BlockSet& blocks) {
   release_due(now);
-  const auto [entry, is_new] = rides_.try_emplace(rider.id, rider, around_.depot, course_);
-  Ride& ride = entry->second;
+  const Seat* seat = seat_of(rider.id);
+  const bool is_new = seat == rides_.end() || seat->rider != rider.id;
+  if (is_new)
+    seat = rides_.insert(seat, {rider.id, std::make_unique<Ride>(rider, around_.depot, course_)});
+  Ride& ride = *seat->ride;
   if (is_new) {
     rider.rides.push_back(&ride.backlog);
     around_.depot.lanes.post(rider.lane, order::OpenRide{ride.backlog.id(), rider.id, course_});
@@ -82,7 +98,7 @@ void Stream::set_wanted(Ride& ride, const BlockSet& blocks) const {
 }
 
 void Stream::remove(Time now, sharing::RiderId rider) {
-  Ride& ride = rides_.at(rider);
+  Ride& ride = ride_of(rider);
   seat(now, ride, false);
   ride.rider.rides.erase(std::ranges::find(ride.rider.rides, &ride.backlog));
   around_.depot.lanes.post(ride.rider.lane, order::CloseRide{ride.backlog.id()});
@@ -90,17 +106,18 @@ void Stream::remove(Time now, sharing::RiderId rider) {
     payee_ = nullptr;
     leased_until_ = now;
   }
-  rides_.erase(rider);
+  rides_.erase(seat_of(rider));
 }
 
 void Stream::close(Time now) {
   release_due(now);
   closed_ = true;
-  for (Ride& ride : values(rides_)) set_wanted(ride, {});
+  for (Ride& ride : rides()) set_wanted(ride, {});
 }
 
 Stream::Outcome Stream::advance(Time now) {
-  if (awaits_crowd(now)) return {now + kLookAgain};
+  advanced_at_ = now;
+  if (awaits_crowd(now)) return {again_ = now + kLookAgain};
   release_due(now);
   skip_what_nobody_can_use(now);
   Outcome outcome{regroup(now)};
@@ -109,11 +126,11 @@ Stream::Outcome Stream::advance(Time now) {
 
   bool reaches_end = false;
   bool draining = group_ != nullptr;
-  for (const auto& [rider, ride] : rides_) {
+  for (const Ride& ride : rides()) {
     reaches_end |= ride.wanted.hull().until == timeline_.blocks();
     if (!ride.wanted.empty()) continue;
     if (ride.backlog.empty() && ride.joined_in == 0) {
-      outcome.finished.push_back(rider);
+      outcome.finished.push_back(ride.rider.id);
     } else {
       draining = true;
     }
@@ -129,12 +146,19 @@ Stream::Outcome Stream::advance(Time now) {
     }
   }
   if (draining && !running_) outcome.again = std::min(outcome.again, now + kDrainPoll);
+  again_ = outcome.again;
   return outcome;
+}
+
+Time Stream::review_at() const {
+  const Duration rest =
+      std::min<Duration>(kTick * (std::ssize(rides_) / kRidersForATick), kLongestRest);
+  return std::min(again_, advanced_at_ + rest);
 }
 
 BlockIndex Stream::next_wanted() const {
   BlockIndex next = kLastBlock;
-  for (const Ride& ride : values(rides_)) {
+  for (const Ride& ride : rides()) {
     next = std::min(next, ride.wanted.first_present(head_));
     if (next == head_) break;
   }
@@ -170,13 +194,13 @@ void Stream::release(Time now, BlockIndex block) {
     return ride.wanted.contains(block) && ride.hears_group(now) && (!late || awaits_group(ride));
   };
   const bool shared =
-      std::ranges::distance(values(rides_) | std::views::filter(hears) | std::views::take(2)) == 2;
+      std::ranges::distance(rides() | std::views::filter(hears) | std::views::take(2)) == 2;
   const auto claim = [&](const Ride& ride) {
     const Receiver& receiver = ride.rider.receiver;
     return std::tuple(hears(ride), receiver.has_seen(receiver.version()), &ride == payee_);
   };
   const Ride* payee = nullptr;
-  for (const Ride& ride : values(rides_)) {
+  for (const Ride& ride : rides()) {
     if (shared) break;
     if (ride.wanted.contains(block) && (payee == nullptr || claim(ride) > claim(*payee))) {
       payee = &ride;
@@ -187,7 +211,7 @@ void Stream::release(Time now, BlockIndex block) {
   const order::Grant lease =
       grant(shared ? group_->backlog : payee->backlog, course_.due_at(block + 1), kGrace);
   std::size_t hearers = 0;
-  for (Ride& ride : values(rides_)) {
+  for (Ride& ride : rides()) {
     if (shared && hears(ride)) {
       ride.multicast = {ride.multicast.until == block ? ride.multicast.from : block, block + 1};
       ++hearers;
@@ -211,7 +235,7 @@ void Stream::skip_what_nobody_can_use(Time now) {
       return ride.multicast.contains(block) &&
              !course_.is_too_late(now, block, ride.rider.receiver.picture());
     };
-    if (std::ranges::any_of(values(rides_), can_use)) return;
+    if (std::ranges::any_of(rides(), can_use)) return;
     group_->backlog.skip_first();
   }
 }
@@ -223,7 +247,7 @@ bool Stream::awaits_crowd(Time now) const {
     return ride.joined_in != 0 && now < ride.joined_at + kCrowdWait && !ride.hears_group(now) &&
            ride.wanted.contains(head_);
   };
-  const std::ptrdiff_t crowd = std::ranges::count_if(values(rides_), joining);
+  const std::ptrdiff_t crowd = std::ranges::count_if(rides(), joining);
   return crowd >= kCrowd && 2 * crowd > std::ssize(rides_);
 }
 
@@ -231,7 +255,7 @@ void Stream::look_ahead(Time now) {
   const BlockIndex until = coming(now).until;
   for (BlockIndex block = std::max(head_, expected_until_); block < until; ++block) {
     const auto wants = [block](const Ride& ride) { return ride.wanted.contains(block); };
-    if (std::ranges::none_of(values(rides_), wants)) continue;
+    if (std::ranges::none_of(rides(), wants)) continue;
     around_.depot.source.expect(now, course_.name_of(block));
     expected_until_ = block + 1;
   }
@@ -243,7 +267,7 @@ Time Stream::regroup(Time now) {
   Time again = kNever;
   const BlockRange soon = coming(now);
   const auto nears = [soon](const Ride& ride) { return ride.wanted.intersects(soon); };
-  const bool shared = std::ranges::count_if(values(rides_), nears) >= 2 && form_group();
+  const bool shared = std::ranges::count_if(rides(), nears) >= 2 && form_group();
   if (!group_) return again;
   // A group would slow down a box's first pictures, so it joins no sooner than it must. Its line
   // has room for only so many.
@@ -257,7 +281,7 @@ Time Stream::regroup(Time now) {
     return ride.rider.receiver.has_room_for_group(now);
   };
   bool needed = shared;
-  for (Ride& ride : values(rides_)) {
+  for (Ride& ride : rides()) {
     const bool stays = awaits_group(ride);
     needed |= stays;
     seat(now, ride, stays || (shared && nears(ride) && (ride.joined_in != 0 || may_join(ride))));
@@ -307,7 +331,7 @@ void Stream::seat(Time now, Ride& ride, bool member) {
 }
 
 bool Stream::route(Time now, sharing::RiderId rider, order::Ask& ask, bool congested) {
-  const Ride& ride = rides_.at(rider);
+  const Ride& ride = ride_of(rider);
   const BlockIndex block = ask.name.index;
   if (!group_ || !ride.multicast.contains(block)) {
     const bool held = block >= head_ && ride.wanted.contains(block) && course_.due_at(block) <= now;
@@ -326,7 +350,7 @@ bool Stream::route(Time now, sharing::RiderId rider, order::Ask& ask, bool conge
 }
 
 bool Stream::has_just_sent(sharing::RiderId rider, BlockIndex block) const {
-  const Ride& ride = rides_.at(rider);
+  const Ride& ride = ride_of(rider);
   const bool by_group = group_ && ride.multicast.contains(block);
   return (by_group ? group_->backlog : ride.backlog).is_under_way(block);
 }
@@ -334,7 +358,7 @@ bool Stream::has_just_sent(sharing::RiderId rider, BlockIndex block) const {
 void Stream::share_out(const report::GroupBegan& began) {
   if (!group_ || group_->id != began.group) return;
   std::vector<Receiver*> hearers;
-  for (const Ride& ride : values(rides_)) {
+  for (const Ride& ride : rides()) {
     if (ride.multicast.contains(began.block)) hearers.push_back(&ride.rider.receiver);
   }
   if (hearers.empty()) return;
@@ -359,7 +383,7 @@ void Stream::list_awaited(std::vector<BlockRange>& ranges) const {
   };
   if (running_) ranges.push_back({head_, head_ + 1});
   if (group_) list(group_->backlog);
-  for (const Ride& ride : values(rides_)) list(ride.backlog);
+  for (const Ride& ride : rides()) list(ride.backlog);
 }
 
 }  // namespace kvod::transport

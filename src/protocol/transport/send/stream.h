@@ -1,7 +1,9 @@
 #pragma once
 
-#include <map>
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
+#include <ranges>
 
 #include "protocol/transport/send/group_pool.h"
 #include "protocol/transport/send/link_shares.h"
@@ -45,6 +47,8 @@ class Stream : public Timer {
   void remove(Time now, sharing::RiderId rider);
   void close(Time now);
   Outcome advance(Time now);
+  // When to advance after a rider has come, gone or changed.
+  Time review_at() const;
 
   // Leads an ask by the backlog that carries its block for this rider. False if that is still to
   // send all that is asked for. Losses on a `congested` link say nothing of the lines.
@@ -77,6 +81,11 @@ class Stream : public Timer {
     bool hears_group(Time now) const;
   };
 
+  struct Seat {
+    sharing::RiderId rider;
+    std::unique_ptr<Ride> ride;
+  };
+
   struct Group : Receiver::Group {
     Group(Depot& depot, LaneIndex lane, const Course& course, Address its_address,
           double bytes_per_s);
@@ -84,6 +93,12 @@ class Stream : public Timer {
     Consignment backlog;
   };
 
+  auto rides() const {
+    return rides_ | std::views::transform([](const Seat& seat) -> Ride& { return *seat.ride; });
+  }
+  // The rider's seat, or where that would stand.
+  const Seat* seat_of(sharing::RiderId rider) const;
+  Ride& ride_of(sharing::RiderId rider) const;
   void set_wanted(Ride& ride, const BlockSet& blocks) const;
   BlockIndex next_wanted() const;
   Time notice_at(BlockIndex block) const;
@@ -109,7 +124,10 @@ class Stream : public Timer {
   BlockIndex expected_until_ = 0;
   bool running_ = false;
   bool closed_ = false;
-  std::map<sharing::RiderId, Ride> rides_;
+  // In order of rider. A walk along an array fetches many rides at once, and a tree's only one.
+  absl::InlinedVector<Seat, 1> rides_;
+  Time advanced_at_;
+  Time again_{};  // as that advance said
   std::unique_ptr<Group> group_;
   const Ride* payee_ = nullptr;  // who had the lease last, unless the group did
   Time leased_until_;
