@@ -25,6 +25,11 @@ constexpr Seconds kFewPacketsOfFilm = 0.125;
 constexpr double kDoubtfulPart = 0.5;
 constexpr Duration kAskLater = 60ms;
 
+// A datagram costs far more than an ask in it, at both ends. So beyond this rate holes wait to
+// share one, for a millisecond for each server that has some.
+constexpr double kAskDatagramsPerSecond = 1000;
+constexpr double kAskDatagramsAtOnce = 200;
+
 // How often one server is asked before the next holder is.
 constexpr int kAsksForBlock = 2;
 constexpr int kAsksForPackets = 4;
@@ -66,7 +71,8 @@ Fetcher::Fetcher(const Directory& directory, const transport::Hop& plant, SynchB
       cpu_(cpu),
       counters_(counters),
       arrived_(std::move(arrived)),
-      reassembler_(limits_for(plant), *this) {}
+      reassembler_(limits_for(plant), *this),
+      datagrams_(kAskDatagramsPerSecond, kAskDatagramsAtOnce) {}
 
 void Fetcher::receive(Time now, Address from, ByteView datagram) {
   if (const auto packets = wire::Packets::read(datagram)) return receive(now, from, *packets);
@@ -133,7 +139,9 @@ bool Fetcher::fetch(Time now, const wire::BlockName& name, std::optional<ServerI
 
 void Fetcher::advance(Time now) {
   std::map<ServerId, std::vector<wire::link::Ask>> asks;
-  for (const transport::Hole& hole : reassembler_.take_holes(now)) {
+  std::vector<transport::Hole> holes;
+  if (now >= datagrams_.open_at()) holes = reassembler_.take_holes(now);
+  for (const transport::Hole& hole : holes) {
     if (hole.asked == 0 && !hole.may_yet_come && !hole.packets.empty()) {
       health_.of(servers_.at(hole.source)).lost(hole.block.title, hole.packets.size());
     }
@@ -142,6 +150,7 @@ void Fetcher::advance(Time now) {
     const auto server = choose(hole.block.title, source, hole.asked / kAsksForPackets);
     if (server) asks[*server].push_back(ask_for(hole.block, hole.packets, server != source));
   }
+  if (!asks.empty()) datagrams_.spend(now, static_cast<double>(asks.size()));
   while (Missing* missing = agenda_.take(now)) {
     const wire::BlockName name = missing->name;
     if (now >= missing->expires || reassembler_.has_part_of(name)) {

@@ -38,7 +38,9 @@ class Fetcher final : transport::Reassembler::Owner {
   bool pursue(Time now, const wire::BlockName& name);
 
   void advance(Time now);
-  Time deadline() const { return std::min(agenda_.next(), reassembler_.deadline()); }
+  Time deadline() const {
+    return std::min(agenda_.next(), std::max(reassembler_.deadline(), datagrams_.open_at()));
+  }
 
   const transport::ReassemblyCounters& reassembly() const { return reassembler_.counters(); }
 
@@ -73,6 +75,7 @@ class Fetcher final : transport::Reassembler::Owner {
   ServerHealth::Record* last_record_ = nullptr;
   transport::SlidingWindow taken_in_{std::chrono::seconds(1)};  // seconds of one stream
   transport::SlidingWindow asked_for_{std::chrono::seconds(1)};
+  transport::TokenBucket datagrams_;  // of asks
   transport::Agenda<Missing> agenda_;
   absl::node_hash_map<wire::BlockName, Missing> missing_;
 };
