@@ -247,6 +247,10 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   void answer_lanes(Time now) {
+    for (const ScreenId screen :
+         boxes_.doorways().waiting_screens() | std::views::take(kMostMessagesInATurn)) {
+      sessions_.prefetch(screen);
+    }
     for (int taken = 0; taken < kMostMessagesInATurn; ++taken) {
       const std::optional<Boxes::Received> received = boxes_.take(now);
       if (!received) break;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <ranges>
 
 #include "protocol/wire/lanes.h"
 #include "service/access/doorway.h"
@@ -27,6 +28,11 @@ class Doorways final : public transport::LaneReaders {
   std::optional<Doorway::Opened> open(Time now, Address from, ByteView datagram);
   // The next message that a thread has opened.
   std::optional<Doorway::Opened> take(Time now);
+  // Whose messages wait, in order.
+  auto waiting_screens() const {
+    return waiting_ | std::views::transform(
+                          [](const Waiting& each) { return each.opened.caller.claim.screen_id(); });
+  }
   // Whether messages have been dropped for want of time, since the last call.
   bool take_skipped() { return std::exchange(has_skipped_, false); }
 

@@ -1,5 +1,6 @@
 #include "service/access/session_streams.h"
 
+#include "base/core/prefetch.h"
 #include "protocol/wire/location.h"
 
 namespace kvod::access {
@@ -92,6 +93,11 @@ bool SessionStreams::describe(Time now, const Session& session, wire::Status& st
 
 const transport::LossRecord& SessionStreams::losses_of(const Session& session) const {
   return sender_.receiver(raw(session.viewer)).losses;
+}
+
+void SessionStreams::prefetch(const Session& session) const {
+  kvod::prefetch(&sender_.receiver(raw(session.viewer)), sizeof(transport::Receiver));
+  policy_.prefetch(session.viewer);
 }
 
 sharing::Box SessionStreams::box_of(const Session& session) const {

@@ -28,6 +28,7 @@ class SessionStreams {
   // Fills in the groups, and whether the node is full. True if the box has confirmed these groups.
   bool describe(Time now, const Session& session, wire::Status& status) const;
   const transport::LossRecord& losses_of(const Session& session) const;
+  void prefetch(const Session& session) const;
 
  private:
   bool places_picture(Time now, const Session& session, const wire::Command& current) const;

@@ -1,5 +1,6 @@
 #include "service/access/sessions.h"
 
+#include "base/core/prefetch.h"
 #include "service/access/households.h"
 #include "service/access/live_edge.h"
 #include "service/access/rights.h"
@@ -58,6 +59,13 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
       streams_(policy, sender, config.seed),
       standbys_(directory, config.id),
       table_(boxes.doorways()) {}
+
+void Sessions::prefetch(ScreenId screen) const {
+  const Session* session = table_.find(screen);
+  if (session == nullptr) return;
+  kvod::prefetch(session, sizeof(Session));
+  streams_.prefetch(*session);
+}
 
 void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting) {
   Session* session = table_.visit(now, caller, want.session());

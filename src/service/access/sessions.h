@@ -20,6 +20,8 @@ class Sessions {
            store::SessionStore& store, RegistryClient& registry, sharing::AccessPolicy& policy,
            transport::Sender& sender, transport::Counters& counters);
 
+  // Fetches into the cache what a message from that screen will read.
+  void prefetch(ScreenId screen) const;
   // A session that is not here yet is sent elsewhere unless `accepting`.
   void want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting);
   // From a box whose own node is out of touch with the store.

@@ -26,6 +26,7 @@ class Supply final : public transport::BlockSource, public SynchBuffer::Readers 
 
   wire::BlockRef find(Time now, const wire::BlockName& name) override;
   void expect(Time now, const wire::BlockName& name) override;
+  void prefetch(const wire::BlockName& name) const override { buffer_.prefetch(name); }
   void note_use(Time now, const wire::BlockName& name) override { buffer_.use(now, name); }
   void overdue(Time now, const wire::BlockName& name) override;
 

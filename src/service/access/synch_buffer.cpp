@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/core/prefetch.h"
 #include "film/media/seal.h"
 
 namespace kvod::access {
@@ -81,6 +82,15 @@ wire::BlockRef SynchBuffer::use(Time now, const wire::BlockName& name) {
   if (entry == nullptr) return nullptr;
   entry->used = used_at(now, name);
   return entry->block;
+}
+
+// The count of a block's holders lies just before the block.
+void SynchBuffer::prefetch(const wire::BlockName& name) const {
+  constexpr std::size_t kCountBytes = 16;
+  const Entry* entry = blocks_.find(name);
+  if (entry == nullptr) return;
+  kvod::prefetch(reinterpret_cast<const char*>(entry->block.get()) - kCountBytes,
+                 kCountBytes + sizeof(wire::Block));
 }
 
 void SynchBuffer::doubt(const wire::BlockName& name, const Title& title) {
@@ -182,6 +192,10 @@ bool SynchBuffer::evict_pinned(Time now) {
 
 // False if that block has gone, or has been used, since it was listed.
 bool SynchBuffer::evict_next(std::vector<Spare>& list) {
+  constexpr std::size_t kFetchedTogether = 8;
+  if (list.size() % kFetchedTogether == 0) {
+    for (const Spare& next : std::span(list).last(kFetchedTogether)) prefetch(next.name);
+  }
   const Spare spare = list.back();
   list.pop_back();
   const Entry* entry = blocks_.find(spare.name);

@@ -46,6 +46,7 @@ class SynchBuffer {
   // `film` is what the block counts for. False if no room could be made.
   bool put(Time now, wire::BlockRef block, ByteCount film);
   wire::BlockRef use(Time now, const wire::BlockName& name);  // null if absent
+  void prefetch(const wire::BlockName& name) const;
   bool holds(const wire::BlockName& name) const { return blocks_.find(name) != nullptr; }
   // Of the blocks of that track from `from` up to `until`.
   bool holds_any(const wire::BlockName& from, BlockIndex until) const {

@@ -1,5 +1,6 @@
 #include "service/sharing/access_policy.h"
 
+#include "base/core/prefetch.h"
 #include "service/sharing/access/state.h"
 
 namespace kvod::sharing {
@@ -217,6 +218,10 @@ bool AccessPolicy::peers_have_time(Time now) const {
 bool AccessPolicy::has_time_for_newcomers() const {
   const Plant& plant = state_->plant_;
   return plant.hub().slack(plant.occupancy(), Priority::kNewcomer).time.least() > Rate{};
+}
+
+void AccessPolicy::prefetch(ViewerId id) const {
+  if (const Viewer* viewer = state_->find(id)) kvod::prefetch(viewer, sizeof(Viewer));
 }
 
 bool AccessPolicy::crowded_out(ViewerId id) const {

@@ -178,6 +178,7 @@ class AccessPolicy {
   std::optional<ViewerView> view(ViewerId viewer, Time now) const;
   const Timeline* timeline_of(ViewerId viewer) const;  // null if the viewer is not known
   FeedView feed_of(ViewerId viewer) const;
+  void prefetch(ViewerId id) const;  // only a hint to the cache
   bool crowded_out(ViewerId viewer) const;
   bool hears(AccessId peer, Time now) const;
   // Whether at least half of the peers that it hears have processor time to spare.

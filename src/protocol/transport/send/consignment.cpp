@@ -1,5 +1,6 @@
 #include "protocol/transport/send/consignment.h"
 
+#include "base/core/prefetch.h"
 #include "protocol/transport/send/rider.h"
 
 namespace kvod::transport {
@@ -31,6 +32,10 @@ void Consignment::add(const BlockSet& blocks, std::optional<order::Grant> grant,
 void Consignment::skip_first() {
   depot_.lanes.post(id_.lane, order::Skip{id_, first() + 1});
   forget({first(), first() + 1});
+}
+
+void Consignment::prefetch() const {
+  if (rider_ != nullptr) kvod::prefetch(&rider_->receiver.losses, sizeof(LossRecord));
 }
 
 void Consignment::hear(Time now, const report::Gone& gone) {

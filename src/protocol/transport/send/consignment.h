@@ -18,6 +18,7 @@ class Consignment : public Timer {
 
   void add(const BlockSet& blocks, std::optional<order::Grant> grant, std::size_t hearers = 0);
   void skip_first();
+  void prefetch() const;  // what `hear` reads beside the consignment itself
   void hear(Time now, const report::Gone& gone);
   // Returns when to look again.
   Time supply(Time now);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/core/prefetch.h"
 #include "protocol/transport/lane/outlet.h"
 
 namespace kvod::transport {
@@ -180,17 +181,33 @@ void Sender::advance(Time now) {
   const Time meant_for = std::min({now, ticks_.next(), depot_.deadline()});
   bool is_first_round = true;
   do {
-    lanes_.take_reports(reports_);
-    for (const Report& each : reports_) {
-      std::visit([&](const auto& report) { hear(now, report); }, each);
-    }
-    while (Stream* stream = ticks_.take(now)) tick(now, *stream);
+    hear_reports(now);
+    tick_all_due(now);
     depot_.advance(now);
     shares_.deal(now);
     if (std::exchange(is_first_round, false) || lanes_.has_orders()) {
       lanes_.hand_over(now, meant_for);
     }
   } while (lanes_.has_reports());
+}
+
+// Little that the head reads is in the cache. In a short loop of their own, the misses of a turn's
+// reports overlap, and so do those of its streams.
+void Sender::hear_reports(Time now) {
+  lanes_.take_reports(reports_);
+  for (const Report& each : reports_) {
+    if (const auto* gone = std::get_if<report::Gone>(&each)) {
+      if (const Consignment* consignment = depot_.consignment(gone->id)) {
+        prefetch(consignment, sizeof(Consignment));
+        consignment->prefetch();
+      }
+    } else if (const auto* asked = std::get_if<report::Asked>(&each)) {
+      if (const Client* client = find_client(asked->id)) prefetch(client, sizeof(Client));
+    }
+  }
+  for (const Report& each : reports_) {
+    std::visit([&](const auto& report) { hear(now, report); }, each);
+  }
 }
 
 void Sender::hear(Time now, const report::Gone& report) {
@@ -233,6 +250,13 @@ void Sender::hear(Time /*now*/, const report::Event& report) { ++depot_.counters
 void Sender::review_soon(Time now, Stream& stream) {
   const Time at = stream.review_at();
   at <= now ? ticks_.fire_soon(stream) : ticks_.set(stream, at);
+}
+
+void Sender::tick_all_due(Time now) {
+  due_.clear();
+  while (Stream* stream = ticks_.take(now)) prefetch(due_.emplace_back(stream), sizeof(Stream));
+  for (const Stream* stream : due_) stream->prefetch();
+  for (Stream* stream : due_) tick(now, *stream);
 }
 
 void Sender::tick(Time now, Stream& stream) {

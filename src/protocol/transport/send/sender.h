@@ -108,6 +108,7 @@ class Sender final : public sharing::Streams {
     std::map<TitleId, absl::InlinedVector<Seat, 2>> seats;
   };
 
+  void hear_reports(Time now);
   void hear(Time now, const report::Gone& report);
   void hear(Time now, const report::GroupBegan& report);
   void hear(Time now, const report::Asked& report);
@@ -124,6 +125,7 @@ class Sender final : public sharing::Streams {
   void unseat(Time now, Client& client, Seat seat);
   void retire_feed(Client& client, sharing::RiderId rider);
   void review_soon(Time now, Stream& stream);
+  void tick_all_due(Time now);
   void tick(Time now, Stream& stream);
 
   Hop hop_;
@@ -133,6 +135,7 @@ class Sender final : public sharing::Streams {
   Stream::Surroundings surroundings_;
   LinkShares shares_;
   std::vector<Report> reports_;  // in hand
+  std::vector<Stream*> due_;     // in hand
   ByteCount asked_;
   ByteCount lost_;
   bool congested_ = false;

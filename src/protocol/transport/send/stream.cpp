@@ -3,6 +3,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "base/core/error.h"
+#include "base/core/prefetch.h"
 #include "protocol/transport/lane/shared_repair.h"
 
 namespace kvod::transport {
@@ -113,6 +115,12 @@ void Stream::close(Time now) {
   release_due(now);
   closed_ = true;
   for (Ride& ride : rides()) set_wanted(ride, {});
+}
+
+void Stream::prefetch() const {
+  kvod::prefetch(&timeline_, sizeof timeline_);
+  if (!rides_.empty()) kvod::prefetch(rides_.front().ride.get(), sizeof(Ride));
+  around_.depot.source.prefetch(course_.name_of(head_));
 }
 
 Stream::Outcome Stream::advance(Time now) {

@@ -46,6 +46,7 @@ class Stream : public Timer {
   bool ride(Time now, Rider& rider, const BlockSet& blocks);
   void remove(Time now, sharing::RiderId rider);
   void close(Time now);
+  void prefetch() const;  // what a stream of one rider reads as it advances
   Outcome advance(Time now);
   // When to advance after a rider has come, gone or changed.
   Time review_at() const;

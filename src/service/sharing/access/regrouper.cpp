@@ -1,5 +1,8 @@
 #include "service/sharing/access/regrouper.h"
 
+#include <ranges>
+
+#include "base/core/prefetch.h"
 #include "service/sharing/access/regroup_agenda.h"
 #include "service/sharing/access/scans.h"
 
@@ -93,6 +96,22 @@ bool sits_behind(const Viewer& viewer, const Viewer& ahead) {
          std::ranges::equal(viewer.route, ahead.route, {}, &Ride::stream, &Ride::stream);
 }
 
+// A title is regrouped too seldom to be in the cache, and most are small enough to fetch at once.
+void prefetch_parts(const Film& film) {
+  constexpr std::size_t kMostOfEach = 32;
+  const auto fetch = [&](const auto& parts) {
+    prefetch(parts.data(),
+             std::span(parts).first(std::min(parts.size(), kMostOfEach)).size_bytes());
+  };
+  prefetch(&film, sizeof film);
+  fetch(film.feeds);
+  fetch(film.offers);
+  fetch(film.holds);
+  fetch(film.streams);
+  for (const Viewer* viewer : film.viewers | std::views::take(kMostOfEach))
+    prefetch(viewer, sizeof(Viewer));
+}
+
 }  // namespace
 
 struct Regrouper::Pass {
@@ -160,6 +179,7 @@ Reader Regrouper::reader_of(const Viewer& viewer, Phase picture, BlockSet lackin
 }
 
 Time Regrouper::regroup(Film& film, Time now) {
+  prefetch_parts(film);
   film.most_useful_room = price_.most_useful_room(film);
   servers_.inform(film, furthest(film), now);
   keeper_.review(film, now);
@@ -200,7 +220,11 @@ void Regrouper::supply_players(Pass& pass) {
   std::ranges::sort(film.viewers, std::greater{},
                     [](const Viewer* viewer) { return std::pair{viewer->picture, viewer->id}; });
   pass.passengers.reserve(film.viewers.size());
-  for (Viewer* viewer : film.viewers) {
+  constexpr std::size_t kFetchedAhead = 4;
+  for (std::size_t at = 0; at < film.viewers.size(); ++at) {
+    if (at + kFetchedAhead < film.viewers.size())
+      prefetch(film.viewers[at + kFetchedAhead], sizeof(Viewer));
+    Viewer* viewer = film.viewers[at];
     if (!viewer->plays()) continue;
     viewer->settle(pass.now);
     const bool companion =
