@@ -137,7 +137,7 @@ class AccessService final : public Service {
   std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
 
   Json status(Time now) const override {
-    const access::Status status = node_.status(now);
+    const access::Status& status = status_at(now);
     const store::EtcdSessionStore::Counters saves = store_.counters();
     const cluster::Budgets& budgets = shell_.cluster.budgets;
     return {
@@ -171,7 +171,7 @@ class AccessService final : public Service {
   }
 
   Troubles troubles(Time now) const override {
-    const access::Status status = node_.status(now);
+    const access::Status& status = status_at(now);
     return joined({status.troubles,
                    darkness_of(status.boxes.without_picture, status.sessions,
                                "that the core and the plant pass full-size datagrams"),
@@ -216,6 +216,12 @@ class AccessService final : public Service {
   }
 
  private:
+  // It takes a walk over every session and stream, and one report asks for it three times.
+  const access::Status& status_at(Time now) const {
+    if (std::exchange(status_taken_at_, now) != now) status_ = node_.status(now);
+    return status_;
+  }
+
   Json describe(const access::SessionView& session) const {
     const sharing::ViewerView& viewer = session.viewer;
     const Cadence& cadence = session.cadence;
@@ -267,6 +273,8 @@ class AccessService final : public Service {
   FindingsFile findings_;
   access::AccessNode node_;
   store::Enrolment enrolment_;
+  mutable access::Status status_;
+  mutable Time status_taken_at_ = kNever;
 };
 
 }  // namespace

@@ -7,9 +7,14 @@
 #include "base/core/unicode.h"
 
 namespace kvod::access {
+namespace {
+
+bool opens_all(const auth::Claim& claim) { return !claim.terms || claim.terms->rights.empty(); }
+
+}  // namespace
 
 bool opens(const auth::Claim& claim, const Title& title) {
-  if (!claim.terms || claim.terms->rights.empty()) return true;
+  if (opens_all(claim)) return true;
   using auth::Terms;
   const auto holds = [&](Terms::Right right) {
     return std::ranges::count(claim.terms->rights, right) > 0;
@@ -33,7 +38,8 @@ std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title
 
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const Directory& directory, const store::StopList& stop_list) {
-  const Title* successor = directory.find_by_viewings(title.viewings_id());
+  const Title* successor =
+      opens_all(claim) ? nullptr : directory.find_by_viewings(title.viewings_id());
   const bool replaced = successor != nullptr && !successor->retired;
   return check_rights(claim, replaced ? *successor : title, stop_list.blocks(claim.subscriber));
 }

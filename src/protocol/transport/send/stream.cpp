@@ -67,8 +67,9 @@ bool Stream::ride(Time now, Rider& rider, const BlockSet& blocks) {
   release_due(now);
   const Seat* seat = seat_of(rider.id);
   const bool is_new = seat == rides_.end() || seat->rider != rider.id;
-  if (is_new)
+  if (is_new) {
     seat = rides_.insert(seat, {rider.id, std::make_unique<Ride>(rider, around_.depot, course_)});
+  }
   Ride& ride = *seat->ride;
   if (is_new) {
     rider.rides.push_back(&ride.backlog);

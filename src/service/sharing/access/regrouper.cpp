@@ -108,8 +108,9 @@ void prefetch_parts(const Film& film) {
   fetch(film.offers);
   fetch(film.holds);
   fetch(film.streams);
-  for (const Viewer* viewer : film.viewers | std::views::take(kMostOfEach))
+  for (const Viewer* viewer : film.viewers | std::views::take(kMostOfEach)) {
     prefetch(viewer, sizeof(Viewer));
+  }
 }
 
 }  // namespace
@@ -222,8 +223,9 @@ void Regrouper::supply_players(Pass& pass) {
   pass.passengers.reserve(film.viewers.size());
   constexpr std::size_t kFetchedAhead = 4;
   for (std::size_t at = 0; at < film.viewers.size(); ++at) {
-    if (at + kFetchedAhead < film.viewers.size())
+    if (at + kFetchedAhead < film.viewers.size()) {
       prefetch(film.viewers[at + kFetchedAhead], sizeof(Viewer));
+    }
     Viewer* viewer = film.viewers[at];
     if (!viewer->plays()) continue;
     viewer->settle(pass.now);
