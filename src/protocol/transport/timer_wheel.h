@@ -39,6 +39,15 @@ class TimerWheel {
     return first_ == kNone ? kNever : Time(first_ * kTick);
   }
 
+  // Visits the timers that have run out, and leaves them set.
+  template <typename Visit>
+  void for_each_due(Time now, Visit visit) const {
+    const std::int64_t last = std::min(last_, now.time_since_epoch() / kTick);
+    for (std::int64_t tick = first_; tick <= last; ++tick) {
+      for (const Timer& timer : slots_[tick % kSlots]) visit(static_cast<const Item&>(timer));
+    }
+  }
+
   // Removes a timer that has run out, if any has.
   Item* take(Time now) {
     if (next() > now) {

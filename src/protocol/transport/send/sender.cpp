@@ -253,10 +253,9 @@ void Sender::review_soon(Time now, Stream& stream) {
 }
 
 void Sender::tick_all_due(Time now) {
-  due_.clear();
-  while (Stream* stream = ticks_.take(now)) prefetch(due_.emplace_back(stream), sizeof(Stream));
-  for (const Stream* stream : due_) stream->prefetch();
-  for (Stream* stream : due_) tick(now, *stream);
+  ticks_.for_each_due(now, [](const Stream& stream) { prefetch(&stream, sizeof stream); });
+  ticks_.for_each_due(now, [](const Stream& stream) { stream.prefetch(); });
+  while (Stream* stream = ticks_.take(now)) tick(now, *stream);
 }
 
 void Sender::tick(Time now, Stream& stream) {

@@ -135,7 +135,6 @@ class Sender final : public sharing::Streams {
   Stream::Surroundings surroundings_;
   LinkShares shares_;
   std::vector<Report> reports_;  // in hand
-  std::vector<Stream*> due_;     // in hand
   ByteCount asked_;
   ByteCount lost_;
   bool congested_ = false;
