@@ -19,8 +19,11 @@ using namespace std::chrono_literals;
 constexpr std::size_t kDrainBeats = 200;
 constexpr Duration kDrainGrace = 3s;  // for the last box to move before the beacon moves it
 
-// Of those that lanes have read, so that a crowd does not keep film that is due waiting.
-constexpr int kMostMessagesInATurn = 256;
+// Of those that lanes have read: about 10 ms of work, so that a flood does not keep film waiting.
+// It must be more than the largest node is sent in its longest turn, or a storm starves its
+// messages.
+constexpr int kMostMessagesInATurn = 2048;
+constexpr int kMessagesFetchedTogether = 64;
 
 // With a third of its time to spare, it takes so many times a pause to send what fell due in it.
 constexpr int kCatchUpInPauses = 2;
@@ -247,11 +250,13 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   void answer_lanes(Time now) {
-    for (const ScreenId screen :
-         boxes_.doorways().waiting_screens() | std::views::take(kMostMessagesInATurn)) {
-      sessions_.prefetch(screen);
-    }
     for (int taken = 0; taken < kMostMessagesInATurn; ++taken) {
+      if (taken % kMessagesFetchedTogether == 0) {
+        const auto screens = boxes_.doorways().waiting_screens();
+        for (const ScreenId screen : screens | std::views::take(kMessagesFetchedTogether)) {
+          sessions_.prefetch(screen);
+        }
+      }
       const std::optional<Boxes::Received> received = boxes_.take(now);
       if (!received) break;
       if (is_stale(now, boxes_.arrival())) {
