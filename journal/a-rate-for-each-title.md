@@ -93,6 +93,12 @@ Run once each: 10 s of three clips from Debian's `opencv-doc` and `python3-image
 | A hand-held camera (`cockatoo.mp4`) | 1,262 | 2,120 at 50.9 dB | 1,342 at 48.1 dB |
 | A fixed camera (`vtest.avi`) | 1,105 | 2,206 at 45.7 dB | 1,585 at 43.2 dB |
 
+### Viewers admitted
+
+On real processes, films of 0.841, 0.417 and 0.209 streams got [56, 111 and 223 viewers](../docs/figures.md#ingest-and-the-catalog).
+A first try, with half the budget, gave 27, 51 and 94, or only 1.89 and 3.48 times. Its masters were made for 5.2, 2.6 and 1.3 Mbit/s, but their titles took 5,042, 2,542 and 1,388 kbit/s.
+MPEG-TS pads each picture and each frame of sound whatever the rate, so a quarter of a master's rate is more than a quarter of the title's.
+
 ### What small real titles broke
 
 We expected many real-time tests to fail, since their films cost a sixteenth of a stream. Only three fill a cluster with one, and they now have a stream of about their film's size.

@@ -95,9 +95,9 @@ def test_rtsp_resumes_inside_a_group(cluster, master, tmp_path):
         while float(box.ask("GET_PARAMETER", "position") and box.body.split()[1]) < 15:
             box.watch(0.5)
         seen.write_bytes(box.film)
-    ffmpeg("-i", seen, "-an", "-c", "copy", "-frames", 350 - left_at, tmp_path / "whole.ts")
-    assert numbers(tmp_path / "whole.ts") == list(range(left_at, 350))
-    assert frames_of(master, tmp_path / "whole.ts")[-25:] == list(range(325, 350))
+    ffmpeg("-i", seen, "-an", "-c", "copy", "-frames", 350 - left_at // 25 * 25,
+           tmp_path / "whole.ts")
+    assert frames_of(master, tmp_path / "whole.ts") == list(range(left_at, 350))
     assert tags(tmp_path / "whole.ts") == tags(master)
 
 

@@ -41,7 +41,8 @@ void Conditioner::add(ByteView packets) {
 void Conditioner::mark(Seconds clock) {
   const ts::Ticks reference = (ts::to_ticks(clock) + ts::Muxer::kDelay / 2) % kReferenceWraps;
   if (!reference_) return;
-  if (reference != *reference_) {
+  // Hidden pictures may have taken the reference a few ticks beyond the clock.
+  if (reference > *reference_ || reference < *reference_ - kTablesEvery) {
     Bytes packet(ts::kPacketBytes, 0xFF);
     ts::write_header(packet.data(), clock_pid_, ts::kHasAdaptation);
     packet[ts::kHeaderBytes] = ts::kPacketBytes - kFlags;

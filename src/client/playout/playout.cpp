@@ -4,6 +4,7 @@
 
 #include "client/playout/conditioner.h"
 #include "client/playout/filler.h"
+#include "client/playout/hider.h"
 #include "client/playout/reencoder.h"
 #include "client/playout/soundtrack.h"
 
@@ -13,6 +14,8 @@ namespace {
 namespace ts = media::ts;
 
 constexpr Seconds kLongestScanPicture = 1;
+// Between the decoding of hidden pictures. FFmpeg warns of a step a thousand times the mean so far.
+constexpr ts::Ticks kLeastStep = 4;
 
 void require_track(const Title& title, std::size_t track) {
   if (track >= std::max<std::size_t>(1, title.audio_tracks.size())) {
@@ -41,6 +44,7 @@ class Playout::Impl {
     clock_ = start;
     open_muxer();
     conditioner_.break_clock();
+    last_decoded_ = std::numeric_limits<ts::Ticks>::min();
     follows_.reset();
     last_scan_picture_.reset();
     lead_in_.clear();
@@ -118,15 +122,24 @@ class Playout::Impl {
 
   std::size_t place_of(FrameIndex frame) const { return frame % title_.timeline.frames_per_block; }
 
+  bool can_hide() const { return title_.video.codec == VideoCodec::kHevc; }
+  bool is_shown(const ts::Frame& frame) const {
+    return frame.shown_as >= first_shown_ && frame.shown_as < end_shown_;
+  }
+
   void begin_block(ByteView block, std::size_t place) {
     reencoder_.reset();
+    hider_.reset();
     frames_ = ts::unwrap_block(block);
     if (frames_.empty()) {
       throw Error("\"{}\" is not real video, so no player can show it", title_.name);
     }
     decoded_early_ = static_cast<Seconds>(frames_[0].decoded_early) / ts::kTicksPerSecond;
     sent_ = place;
-    spliced_ = place > 0;
+    written_ = 0;
+    first_shown_ = place;
+    end_shown_ = frames_.size();
+    spliced_ = place > 0 && !can_hide();
   }
 
   // B-frames go after a later picture, which the box may never present. So to be lossless, they
@@ -145,10 +158,38 @@ class Playout::Impl {
   void break_off() {
     if (!follows_) return;
     const std::size_t presented = place_of(*std::exchange(follows_, std::nullopt) - 1) + 1;
+    if (can_hide() && options_.splice == Splice::kLossless) return hide_from(presented);
     while (!spliced_ && !can_cut_after(frames_, sent_)) send_next();
     spliced_ = true;
     while (sent_ < presented) send_next();
     lead_in_.clear();
+  }
+
+  void hide_from(std::size_t place) {
+    end_shown_ = place;
+    while (sent_ < place) send_next();
+    for (std::size_t late = written_; late < frames_.size(); ++late) {
+      if (is_shown(frames_[late])) write_up_to(late, place);
+    }
+  }
+
+  // The block's own pictures, in the order of decoding. The clock stands at `place`.
+  void write_up_to(std::size_t last, std::size_t place) {
+    for (; written_ <= last; ++written_) {
+      const ts::Frame& frame = frames_[written_];
+      const bool shown = is_shown(frame);
+      if (!shown && !hider_) {
+        hider_.emplace();
+        for (const ts::Frame& each : std::span(frames_).first(written_)) hider_->pass(each.picture);
+      }
+      const Seconds later =
+          shown ? title_.timeline.time_of(static_cast<FrameIndex>(frame.shown_as - place)) : 0;
+      if (hider_) {
+        write_picture(hider_->rewrite(frame.picture, shown), later);
+      } else {
+        write_picture(frame.picture, later);
+      }
+    }
   }
 
   void send_next() {
@@ -156,12 +197,11 @@ class Playout::Impl {
     const ts::Frame& frame = frames_[place];
     const Timeline& timeline = title_.timeline;
     if (!spliced_) {
-      write_picture(frame.picture,
-                    timeline.time_of(static_cast<FrameIndex>(frame.shown_as - place)));
+      write_up_to(place, place);
     } else if (const std::size_t left = frames_.size() - place; left <= lead_in_.size()) {
       write_picture(lead_in_[lead_in_.size() - left], 0);
     } else if (options_.splice == Splice::kLossless) {
-      if (!reencoder_) reencoder_.emplace(timeline, title_.video.codec, frames_);
+      if (!reencoder_) reencoder_.emplace(timeline, frames_);
       write_picture(reencoder_->convert(place, raw_pictures_++), 0);
     } else {
       return advance(timeline.time_of(1));
@@ -176,7 +216,9 @@ class Playout::Impl {
   }
 
   void write_picture(ByteView picture, Seconds shown_later) {
-    const ts::Ticks decoded = ts::to_ticks(clock_ - decoded_early_);
+    const ts::Ticks decoded =
+        std::max(last_decoded_ + kLeastStep, ts::to_ticks(clock_ - decoded_early_));
+    last_decoded_ = decoded;
     muxer_->write_picture(std::max(decoded, ts::to_ticks(clock_ + shown_later)), decoded, picture);
   }
 
@@ -229,6 +271,11 @@ class Playout::Impl {
   bool spliced_ = false;               // the player cannot decode the rest of them as they are
   std::optional<FrameIndex> follows_;  // the frame with which play goes on unbroken
   Seconds decoded_early_ = 0;
+  ts::Ticks last_decoded_ = 0;
+  std::size_t written_ = 0;      // how many of the block's own pictures the player has
+  std::size_t first_shown_ = 0;  // places in the block, outside which pictures are hidden
+  std::size_t end_shown_ = 0;
+  std::optional<Hider> hider_;
   std::optional<Reencoder> reencoder_;
   std::vector<Bytes> lead_in_;  // until play is first broken off
   std::int64_t raw_pictures_ = 0;
@@ -236,10 +283,9 @@ class Playout::Impl {
   std::optional<ScanPicture> last_scan_picture_;
 };
 
-std::vector<Bytes> encode_lead_in(const Title& title, ByteView block, FrameIndex frame) {
+std::vector<Bytes> encode_lead_in(const Timeline& timeline, ByteView block, FrameIndex frame) {
   const std::vector<ts::Frame> frames = ts::unwrap_block(block);
-  return Reencoder(title.timeline, title.video.codec, frames)
-      .compress_from(frame % title.timeline.frames_per_block, block.size());
+  return Reencoder(timeline, frames).compress_from(frame % timeline.frames_per_block, block.size());
 }
 
 Playout::Playout(const Title& title, Options options)

@@ -7,7 +7,8 @@
 
 namespace kvod::playout {
 
-// What becomes of play that starts inside a block, and so lacks its key frame.
+// What becomes of H.264 that starts inside a block, and so lacks its key frame. HEVC always gets
+// its very pictures, since the block's others can be sent hidden.
 enum class Splice {
   kLossless,  // the asset's very pictures, uncompressed: 3 MB each at 1080p, for a local player
   kHold,      // the last picture stays until the next key frame, which takes no work
@@ -19,9 +20,9 @@ struct Options {
   Seconds start = 0;  // of the clock
 };
 
-// Pictures with which play can start at that frame of the block, for `Playout::lead_in`. They take
+// Pictures with which H.264 can start at that frame of the block, for `Playout::lead_in`. They take
 // about a tenth of a second to make at 1080p, on any thread. Throws Error if it is not real video.
-std::vector<Bytes> encode_lead_in(const Title& title, ByteView block, FrameIndex frame);
+std::vector<Bytes> encode_lead_in(const Timeline& timeline, ByteView block, FrameIndex frame);
 
 // Joins what a box presents into one MPEG-TS of pictures and one audio track, for a player that
 // cannot splice. Its clock does not jump: a pause or a seek takes no time, and scans are silent.

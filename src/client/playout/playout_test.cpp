@@ -5,7 +5,9 @@
 
 #include <fstream>
 
+#include "base/core/random.h"
 #include "base/os/test_support.h"
+#include "client/playout/hider.h"
 #include "film/ingest/ffmpeg.h"
 #include "film/ingest/make_asset.h"
 #include "film/media/asset.h"
@@ -64,7 +66,7 @@ class PlayoutTest : public ::testing::TestWithParam<Strings> {
         "testsrc2=s=160x90:r=25:d=6;"
         "aevalsrc='sin(6000*t)*lt(mod(t,1),0.16)/2':s=48000:d=6;"
         "aevalsrc='sin(6000*t)*between(mod(t,1),0.4,0.56)/2':s=48000:d=6";
-    Strings arguments{"-filter_complex", sources, "-c:v", "libx264"};
+    Strings arguments{"-filter_complex", sources};
     arguments.insert(arguments.end(), GetParam().begin(), GetParam().end());
     arguments.push_back(folder / "film.mkv");
     ffmpeg(arguments);
@@ -167,7 +169,9 @@ TEST_P(PlayoutTest, PlaysTheChosenTrack) {
   expect_beeps_from(10);
 }
 
-TEST_P(PlayoutTest, CanHoldThePictureUntilAKeyFrameInsteadOfSplicing) {
+using H264PlayoutTest = PlayoutTest;
+
+TEST_P(H264PlayoutTest, CanHoldThePictureUntilAKeyFrameInsteadOfSplicing) {
   Playout playout(title, {.splice = Splice::kHold});
   play(playout, 0, 5);
   play(playout, 30, 41);
@@ -178,11 +182,11 @@ TEST_P(PlayoutTest, CanHoldThePictureUntilAKeyFrameInsteadOfSplicing) {
   EXPECT_NEAR(playout.clock(), 16 * 0.04, 1e-6);
 }
 
-TEST_P(PlayoutTest, ALeadInStartsAtAnyFrameAndThePicturesAreExactFromTheNextKeyFrame) {
+TEST_P(H264PlayoutTest, ALeadInStartsAtAnyFrameAndThePicturesAreExactFromTheNextKeyFrame) {
   Playout playout(title, {.splice = Splice::kHold});
   for (FrameIndex first = 25; first < 36; ++first) {
     playout.restart(playout.clock());
-    playout.lead_in(encode_lead_in(title, *block(wire::Track::kPlay, first), first));
+    playout.lead_in(encode_lead_in(title.timeline, *block(wire::Track::kPlay, first), first));
     play(playout, first, 48);
   }
   const Strings film = picture_checksums(folder / "whole.ts");
@@ -267,12 +271,37 @@ TEST_P(PlayoutTest, GoesOnThroughAChangeOfTrack) {
   expect_broadcast_quality(media::testing::contents_of(folder / "out.ts"), 0);
 }
 
-// One film is encoded by ingest. The other is kept, with its B-frames and its Dolby sound.
-INSTANTIATE_TEST_SUITE_P(Masters, PlayoutTest,
-                         ::testing::Values(Strings{"-c:a", "pcm_s16le"},
-                                           Strings{"-x264-params",
-                                                   "keyint=12:scenecut=0:bframes=3:b-adapt=0",
-                                                   "-c:a:0", "ac3", "-c:a:1", "eac3"}));
+// The first film is encoded by ingest. The others are kept, with their B-frames and Dolby sound.
+const Strings kEncoded{"-c:v", "libx264", "-c:a", "pcm_s16le"};
+const Strings kKept{"-c:v",   "libx264", "-x264-params", "keyint=12:scenecut=0:bframes=3:b-adapt=0",
+                    "-c:a:0", "ac3",     "-c:a:1",       "eac3"};
+const Strings kHevc = absl::StrSplit(
+    "-c:v libx265 -pix_fmt yuv420p10le -c:a ac3 -x265-params keyint=12:scenecut=0:open-gop=0:"
+    "bframes=3:b-adapt=0:ctu=16:slices=3:temporal-layers=1:pools=2:log-level=none",
+    ' ');
+INSTANTIATE_TEST_SUITE_P(Masters, PlayoutTest, ::testing::Values(kEncoded, kKept, kHevc));
+INSTANTIATE_TEST_SUITE_P(Masters, H264PlayoutTest, ::testing::Values(kEncoded, kKept));
+
+TEST(Hider, RewritesOrRefusesWhateverAPictureHolds) {
+  const std::string sample =
+      ffmpeg({"-f", "lavfi", "-i", "color=s=64x64", "-frames", "1", "-x265-params",
+              "ctu=16:slices=2:pools=2:info=0:log-level=none", "-f", "hevc", "-"});
+  int refused = 0;
+  for (int seed = 1; seed <= 20'000; ++seed) {
+    Random random(seed);
+    Bytes picture(sample.begin(), sample.end());
+    for (int flip = 0; flip < 3; ++flip) {
+      picture[random.next() % picture.size()] = random.next() >> seed % 64;
+    }
+    picture.resize(picture.size() - random.next() % 40);
+    try {
+      EXPECT_LE(Hider().rewrite(picture, false).size(), 2 * sample.size()) << seed;
+    } catch (const Error&) {
+      ++refused;
+    }
+  }
+  EXPECT_THAT(refused, ::testing::AllOf(::testing::Gt(1000), ::testing::Lt(19'000)));
+}
 
 TEST(Playout, SaysThatAGeneratedFilmIsNotVideo) {
   const media::GeneratedCatalog catalog({.titles = 1});

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/playout/usability.h"
+#include "film/media/ts/nal.h"
 
 // Field names and section numbers are those of ITU-T H.264.
 namespace kvod::playout {
@@ -15,10 +15,22 @@ constexpr int kMacroblock = 16;
 
 int macroblocks(int pixels) { return (pixels + kMacroblock - 1) / kMacroblock; }
 
-// E.1.1.
+// E.1.1. It repeats what the film's own says, or a player would change shape or color here.
 void write_usability(NalWriter& nal, const AVFrame& frame, AVRational frame_rate) {
-  write_shape_and_colours(nal, frame);
-  nal.flag(true);  // timing_info_present_flag; a tick is half a frame
+  nal.flag(true);    // aspect_ratio_info_present_flag
+  nal.bits(8, 255);  // Extended_SAR
+  nal.bits(16, frame.sample_aspect_ratio.num);
+  nal.bits(16, frame.sample_aspect_ratio.den);
+  nal.flag(false);  // overscan_info_present_flag
+  nal.flag(true);   // video_signal_type_present_flag
+  nal.bits(3, 5);   // video_format: unspecified
+  nal.flag(frame.color_range == AVCOL_RANGE_JPEG);
+  nal.flag(true);  // colour_description_present_flag
+  nal.bits(8, frame.color_primaries);
+  nal.bits(8, frame.color_trc);
+  nal.bits(8, frame.colorspace);
+  nal.flag(false);  // chroma_loc_info_present_flag
+  nal.flag(true);   // timing_info_present_flag; a tick is half a frame
   nal.bits(32, frame_rate.den);
   nal.bits(32, 2 * frame_rate.num);
   nal.bits(5, 0);  // no fixed rate, HRD, picture structure or restrictions
@@ -54,9 +66,13 @@ void write_sequence(Bytes& out, const AVFrame& frame, AVRational frame_rate) {
 // 7.3.2.2. Every field is zero: with uncompressed macroblocks even the deblocking filter is idle.
 void write_parameters(Bytes& out) {
   NalWriter nal(out, H264Nal::kPps);
-  nal.zeros(2, 2);  // the ids; CAVLC, and no field order
-  nal.zeros(3, 3);  // slice groups and references; no weighting
-  nal.zeros(3, 3);  // quantizers; no deblocking control, constraint or redundancy
+  const auto zeros = [&nal](int numbers, int bits) {
+    for (int i = 0; i < numbers; ++i) nal.golomb(0);
+    nal.bits(bits, 0);
+  };
+  zeros(2, 2);  // the ids; CAVLC, and no field order
+  zeros(3, 3);  // slice groups and references; no weighting
+  zeros(3, 3);  // quantizers; no deblocking control, constraint or redundancy
   nal.finish();
 }
 

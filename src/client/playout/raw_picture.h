@@ -8,7 +8,4 @@ namespace kvod::playout {
 // every decoder must reproduce exactly. Successive pictures need successive numbers.
 Bytes to_raw_picture(const AVFrame& frame, AVRational frame_rate, std::int64_t number);
 
-// The same in HEVC, for samples of 8 or 10 bits.
-Bytes to_raw_hevc_picture(const AVFrame& frame, AVRational frame_rate);
-
 }  // namespace kvod::playout

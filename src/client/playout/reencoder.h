@@ -1,8 +1,7 @@
 #pragma once
 
 #include "film/media/ts/frame.h"
-#include "film/media/ts/light_levels.h"
-#include "film/media/ts/video_codec.h"
+#include "film/media/ts/libav.h"
 
 namespace kvod::playout {
 
@@ -10,7 +9,7 @@ namespace kvod::playout {
 class Reencoder {
  public:
   // It keeps the span.
-  Reencoder(const Cadence& cadence, VideoCodec codec, std::span<const media::ts::Frame> block);
+  Reencoder(const Cadence& cadence, std::span<const media::ts::Frame> block);
 
   // The picture that is shown at `place`, which must be later than the last one asked for.
   // For `number`, see to_raw_picture.
@@ -21,10 +20,7 @@ class Reencoder {
 
  private:
   media::av::Owned<AVFrame> decode_next();
-  Bytes with_light_levels(Bytes picture) const;
 
-  VideoCodec codec_;
-  media::ts::LightLevels light_levels_;
   AVRational frame_rate_;
   std::size_t count_;
   std::span<const media::ts::Frame> undecoded_;

@@ -147,7 +147,8 @@ void Session::started(FrameIndex frame, int scale) {
     tuner_.press({Button::kPause});
     return request();
   }
-  if (afresh && frame != key_frame_before(frame) && wanted_->lead_in.empty()) {
+  if (afresh && frame != key_frame_before(frame) && wanted_->lead_in.empty() &&
+      order_.title.video.codec == VideoCodec::kH264) {
     flowing_ = false;
     wanted_->frame = frame;
     wanted_->stage = Wanted::LeadIn::kAwaitsBlock;
@@ -165,12 +166,13 @@ void Session::encode_lead_in(const box::FrameRun& run) {
   wanted_->stage = Wanted::LeadIn::kEncoding;
   if (run.first != wanted_->frame) return take_lead_in({});
   tuner_.press({Button::kPause});
-  boost::asio::post(services_.encoders, [weak = weak_from_this(), run, title = order_.title,
+  boost::asio::post(services_.encoders, [weak = weak_from_this(), run,
+                                         timeline = order_.title.timeline,
                                          strand = next_check_.get_executor()] {
     if (weak.expired()) return;
     std::vector<Bytes> pictures;
     try {
-      pictures = playout::encode_lead_in(title, *run.block, run.first);
+      pictures = playout::encode_lead_in(timeline, *run.block, run.first);
     } catch (const Error& error) {
       spdlog::warn("resuming at a key frame: {}", error.what());
     }

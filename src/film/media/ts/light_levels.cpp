@@ -13,16 +13,6 @@ struct Message {
 constexpr std::array<Message, 2> kMessages{
     {{137, 24, &LightLevels::mastering_display}, {144, 4, &LightLevels::content}}};
 
-// The first unit of `stream`, without its header or the bytes that break up start codes.
-Bytes contents_of(ByteView stream) {
-  const ByteView unit(stream.begin(), std::ranges::search(stream, kStartCode).begin());
-  Bytes contents;
-  for (std::size_t at = 2; at < unit.size(); ++at) {
-    if (unit[at] != 3 || unit[at - 1] != 0 || unit[at - 2] != 0) contents.push_back(unit[at]);
-  }
-  return contents;
-}
-
 // A type or a size is the sum of its bytes, of which all but the last are 255.
 std::size_t take_number(ByteView& rest) {
   std::size_t number = 0;
@@ -53,7 +43,8 @@ bool is_before_slices(ByteView nal) { return !nal.empty() && hevc_type_of(nal) >
 LightLevels LightLevels::of(ByteView hevc_picture) {
   LightLevels levels;
   for (ByteView nal = next_nal(hevc_picture); is_before_slices(nal); nal = next_nal(nal)) {
-    if (hevc_type_of(nal) == HevcNal::kPrefixSei) read_messages(contents_of(nal), levels);
+    if (hevc_type_of(nal) != HevcNal::kPrefixSei) continue;
+    read_messages(contents_of(first_nal(nal)), levels);
   }
   return levels;
 }

@@ -16,8 +16,26 @@ inline ByteView next_nal(ByteView stream) {
   return {std::ranges::search(stream, kStartCode).end(), stream.end()};
 }
 
+// Of a stream that begins with a unit's header.
+inline ByteView first_nal(ByteView stream) {
+  ByteView nal(stream.begin(), std::ranges::search(stream, kStartCode).begin());
+  while (!nal.empty() && nal.back() == 0) nal = nal.first(nal.size() - 1);
+  return nal;
+}
+
+// A unit of HEVC, without its header or the bytes that break up start codes.
+inline Bytes contents_of(ByteView nal) {
+  Bytes contents;
+  contents.reserve(nal.size());
+  for (std::size_t at = 2; at < nal.size(); ++at) {
+    if (nal[at] != 3 || nal[at - 1] != 0 || nal[at - 2] != 0) contents.push_back(nal[at]);
+  }
+  return contents;
+}
+
 // ITU-T H.265, table 7-1. All below kVps are slices.
 enum class HevcNal : std::uint8_t {
+  kFirstRandomAccess = 16,
   kIdrWithLeading = 19,
   kIdr = 20,
   kVps = 32,
@@ -36,8 +54,9 @@ class NalWriter {
   NalWriter(Bytes& out, H264Nal header) : out_(out) {
     out.insert(out.end(), {0, 0, 0, 1, static_cast<std::uint8_t>(header)});
   }
-  NalWriter(Bytes& out, HevcNal type) : out_(out) {
-    out.insert(out.end(), {0, 0, 0, 1, static_cast<std::uint8_t>(static_cast<int>(type) << 1), 1});
+  NalWriter(Bytes& out, HevcNal type, std::uint8_t layers = 1) : out_(out) {
+    out.insert(out.end(),
+               {0, 0, 0, 1, static_cast<std::uint8_t>(static_cast<int>(type) << 1), layers});
   }
 
   // `value` has at most `count` bits.
@@ -47,11 +66,6 @@ class NalWriter {
   }
   void flag(bool value) { bits(1, value ? 1 : 0); }
   void golomb(std::uint32_t value) { bits(2 * std::bit_width(value + 1) - 1, value + 1); }
-  // That many numbers and then that many bits, for a run of fields that are all 0.
-  void zeros(int numbers, int flags) {
-    for (int i = 0; i < numbers; ++i) golomb(0);
-    bits(flags, 0);
-  }
   void align() { bits((8 - pending_bits_) % 8, 0); }
   void finish() {
     flag(true);
