@@ -10,17 +10,22 @@ namespace kvod::io {
 
 struct LaneThreads::Lane {
   Lane(Port& own, std::size_t index, Duration nap, const Wrap& wrap)
-      : loop(nap), port(loop, own, index), wrapped(wrap ? wrap(loop, port) : nullptr) {}
+      : short_nap(nap), port(loop, own, index), wrapped(wrap ? wrap(loop, port) : nullptr) {}
 
   // The one timer goes before the thread does, so the loop keeps nothing of the endpoint.
   void run(wire::Endpoint& endpoint) {
     pthread_setname_np(pthread_self(), "kvod-lane");
     port.drive(endpoint);
-    Timer timer(loop, [&endpoint](Time now) { endpoint.advance(now); });
+    Timer timer(loop, [&](Time now) {
+      endpoint.advance(now);
+      loop.set_nap(now < hurried_until ? short_nap : std::max(short_nap, kUnhurriedNap));
+    });
     timer.follow([&endpoint] { return endpoint.deadline(); });
     loop.run();
   }
 
+  Duration short_nap;
+  Time hurried_until;
   Loop loop;
   LanePort port;
   std::unique_ptr<wire::Network> wrapped;
@@ -45,6 +50,8 @@ void LaneThreads::start(std::size_t lane, wire::Endpoint& endpoint) {
   Lane& its = *lanes_.at(lane);
   its.thread = std::thread([&its, &endpoint] { its.run(endpoint); });
 }
+
+void LaneThreads::hurry(std::size_t lane, Time until) { lanes_[lane]->hurried_until = until; }
 
 void LaneThreads::stop() {
   for (const auto& lane : lanes_) {

@@ -26,6 +26,8 @@ class Loop {
   explicit Loop(Duration nap = kShortNap);
   ~Loop();
 
+  void set_nap(Duration nap) { nap_ = nap; }
+
   static Time now() { return std::chrono::steady_clock::now(); }
 
   // Until `stop`. It can be run again afterwards. A task's exception comes out here.

@@ -28,8 +28,6 @@ constexpr double kKbpsPerReader = 16e6;
 constexpr double kKbpsWorthAPool = 1e5;
 // A server has a block to send about every millisecond, and its film is not needed so promptly.
 constexpr Duration kServerNapsLonger = 4ms;
-// It saves a tenth of a node that has lanes. See journal/the-cost-of-bytes.md.
-constexpr Duration kLeastNapWithLanes = 2ms;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
 constexpr int kAccessLanes = io::kControlLanes + 31;  // a prime spreads titles whatever their ids
 
@@ -85,8 +83,10 @@ io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node&
           .own_ip = node.address.ip};
 }
 
-Duration nap_of(const cluster::Cluster& cluster, Role role) {
-  return std::max(cluster.nap(), count_lanes(cluster, role) > 0 ? kLeastNapWithLanes : Duration{});
+Duration nap_of_head(const cluster::Cluster& cluster, Role role) {
+  if (role == Role::kServer) return cluster.nap() + kServerNapsLonger;
+  if (count_lanes(cluster, role) == 0) return cluster.nap();
+  return std::max(cluster.nap(), io::LaneThreads::kUnhurriedNap);
 }
 
 Seconds seconds_of(timeval time) { return time.tv_sec + time.tv_usec / 1e6; }
@@ -100,12 +100,11 @@ Shell::Shell(const cluster::Cluster& cluster, cluster::NodeName name, const Make
       store(cluster::store_config(cluster, node)),
       incarnation(os::fresh_seed()),
       pool_(make_pool(cluster, node)),
-      loop_(name.role == Role::kServer ? cluster.nap() + kServerNapsLonger
-                                       : nap_of(cluster, name.role)),
+      loop_(nap_of_head(cluster, name.role)),
       udp_(loop_, udp_options(cluster, node, pool_.get())),
       port_(udp_, node.address),
       harness_(harness ? harness(loop_, port_) : nullptr),
-      lanes_(loop_, port_, count_lanes(cluster, name.role), nap_of(cluster, name.role),
+      lanes_(loop_, port_, count_lanes(cluster, name.role), cluster.nap(),
              harness_ ? std::bind_front(&Harness::wrap_lane, harness_.get())
                       : io::LaneThreads::Wrap()),
       directory_(loop_, cluster) {}

@@ -19,6 +19,9 @@ class Lanes {
   virtual Network& network(std::size_t lane) = 0;
   // At an access node, the endpoint is given the boxes' envelopes that steering.h assigns to it.
   virtual void start(std::size_t lane, Endpoint& endpoint) = 0;
+  // Until then a viewer waits for its film, so its timers should be punctual. Only that lane may
+  // call it.
+  virtual void hurry(std::size_t /*lane*/, Time /*until*/) {}
   // When this returns, no lane is in a call to its endpoint, and none will make another.
   virtual void stop() = 0;
 

@@ -18,6 +18,10 @@ constexpr Duration kVerySoon = 800ms;
 constexpr Duration kLongWait = 150ms;
 // A lane's report may take two naps to be read, which is no lateness of its own.
 constexpr Duration kLongSilence = 100ms;
+// From a start's lease until nearly any box has its picture.
+constexpr Duration kFirstPicture = 200ms;
+
+bool is_start(const Order& order) { return std::holds_alternative<order::LeaseStart>(order); }
 
 }  // namespace
 
@@ -37,6 +41,9 @@ class LaneSet::Worker final : public wire::Endpoint {
     const std::size_t usual = orders.size();
     set_.threads_->post(index_,
                         [this, posted, batch = std::exchange(orders, {})](Time now) mutable {
+                          if (std::ranges::any_of(batch, is_start)) {
+                            set_.threads_->hurry(index_, now + kFirstPicture);
+                          }
                           lane.take(now, batch, posted);
                           has_news_ = true;
                         });
