@@ -32,6 +32,7 @@ class Bench {
   // Each phase is one window, so that its percentiles take in all that falls due in it.
   bool run_evening(const Evening& evening) {
     measure("ramp", [&] { sleep_for(evening.ramp + 1); });
+    all_waits_.clear();
     measure("rest", [&] { sleep_for(evening.rest); });
     if (evening.compaction > 0) {
       measure("compact", [&] {
@@ -47,6 +48,7 @@ class Bench {
         store_.kill(store_.leader());
         sleep_for(evening.death);
       });
+      fmt::print("{:17} {:>16}\n", "since the ramp", summarize(all_waits_));
       measure("after", [&] { savers_.await_reboots(); });
     }
     return conclude();
@@ -102,6 +104,7 @@ class Bench {
     const Seconds length = to_seconds(io::Loop::now() - start);
     const Savers::Tally tally = savers_.take_tally();
     lost_ += tally.lost;
+    all_waits_.insert(all_waits_.end(), tally.save_waits.begin(), tally.save_waits.end());
     fmt::print("{:9} {:7.0f} {:>16} {:>16} {:5.2f} {:6} {:>8}\n", name,
                static_cast<double>(tally.save_waits.size()) / length, summarize(tally.save_waits),
                summarize(tally.recall_waits), (store_.cpu_time() - cpu_before) / length,
@@ -125,6 +128,7 @@ class Bench {
   bool shows_parts_;
   RealStore store_;
   Savers savers_;
+  std::vector<Seconds> all_waits_;
   std::string back_after_;
   std::uint64_t lost_ = 0;
 };

@@ -33,15 +33,20 @@ void Compactions::observe(Time now, std::string_view metrics) {
       metric_in(metrics, "db_compaction_total_duration_milliseconds_count"));
   if (finished <= finished_) return;
   const std::uint64_t ended = finished - std::exchange(finished_, finished);
-  const Seconds spent = (metric_in(metrics, "db_compaction_total_duration_milliseconds_sum") +
-                         metric_in(metrics, "index_compaction_pause_duration_milliseconds_sum")) /
-                        1e3;
-  last_took_ = (spent - std::exchange(spent_, spent)) / static_cast<double>(ended);
+  const auto mean_since = [&](Seconds& spent, std::string_view name) {
+    const Seconds before = std::exchange(spent, metric_in(metrics, name) / 1e3);
+    return (spent - before) / static_cast<double>(ended);
+  };
+  last_index_walk_ =
+      mean_since(spent_on_index_, "index_compaction_pause_duration_milliseconds_sum");
+  last_took_ = last_index_walk_ +
+               mean_since(spent_on_database_, "db_compaction_total_duration_milliseconds_sum");
   unfinished_ -= std::min(unfinished_, ended);
 }
 
 std::optional<std::int64_t> Compactions::due(Time now) const {
-  const Duration period = std::max(kOldValuesKept, kPeriodInCompactions * to_duration(last_took_));
+  const Duration period =
+      std::max(kOldValuesKept, kPeriodInIndexWalks * to_duration(last_index_walk_));
   if (revisions_.empty() || unfinished_ > 0 || now < ordered_.at + period) return std::nullopt;
   const std::int64_t revision = revisions_.front().revision;
   return revision > ordered_.revision ? std::optional(revision) : std::nullopt;

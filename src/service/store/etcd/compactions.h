@@ -15,7 +15,9 @@ namespace kvod::store {
 class Compactions {
  public:
   static constexpr Duration kOldValuesKept = std::chrono::minutes(2);  // at least
-  static constexpr int kPeriodInCompactions = 4;
+  // The walk of the index grows with the keys. The rest of a compaction grows with the period, so a
+  // period that followed the whole length would grow for ever in a busy store.
+  static constexpr int kPeriodInIndexWalks = 8;
 
   // Call every few seconds.
   void observe(Time now, std::string_view metrics);
@@ -39,7 +41,9 @@ class Compactions {
   Sample ordered_;                // the last compaction, or the first look
   std::uint64_t unfinished_ = 0;
   std::uint64_t finished_ = 0;
-  Seconds spent_ = 0;
+  Seconds spent_on_index_ = 0;
+  Seconds spent_on_database_ = 0;
+  Seconds last_index_walk_ = 0;
   Seconds last_took_ = 0;
 };
 

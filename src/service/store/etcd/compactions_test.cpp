@@ -33,6 +33,7 @@ class Compacting : public testing::Test {
   Compactions compactions_;
   Time now_;
   int takes_s_ = 1;
+  double index_share_ = 0.5;
   int finished_ = 0;
   std::uint64_t most_waiting_ = 0;
 
@@ -42,9 +43,10 @@ class Compacting : public testing::Test {
         "#\n{0}compact_revision {1}\n{0}current_revision {2:e}\n"
         "{0}db_compaction_total_duration_milliseconds_sum {3}\n"
         "{0}db_compaction_total_duration_milliseconds_count {4}\n"
-        "{0}index_compaction_pause_duration_milliseconds_sum {3}\n",
+        "{0}index_compaction_pause_duration_milliseconds_sum {5}\n",
         "etcd_debugging_mvcc_", compacted_, static_cast<double>(revision()),
-        500 * takes_s_ * finished_, finished_);
+        1e3 * (1 - index_share_) * takes_s_ * finished_, finished_,
+        1e3 * index_share_ * takes_s_ * finished_);
   }
 
   std::int64_t compacted_ = -1;
@@ -61,6 +63,13 @@ TEST_F(Compacting, ALargeOneSpendsAQuarterOfItsTimeOnItAndNoneWaits) {
   run(10h);
   EXPECT_NEAR(finished_ * takes_s_ / 36'000.0, 0.25, 0.01);
   EXPECT_EQ(most_waiting_, 0);
+}
+
+TEST_F(Compacting, ABusyOneDoesNotLetOldValuesPileUpBecauseTheyTakeLongToErase) {
+  takes_s_ = 60;
+  index_share_ = 0.02;
+  run(1h);
+  EXPECT_NEAR(finished_, 29, 1);
 }
 
 TEST_F(Compacting, AFollowerThatIsSlowerThanItsLeadersPaceKnowsIt) {
