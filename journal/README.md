@@ -160,6 +160,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Ten Fridays](ten-fridays.md)
 - [Seventy thousand boxes on one machine](seventy-thousand-on-one-machine.md)
 - [What broke on the way to a thousand machines](going-up-in-steps.md)
+- [Two questions for separate machines](a-million-homes-on-separate-machines.md)
 - [Friday on real processes again](friday-on-real-processes.md)
 
 ## Testing
