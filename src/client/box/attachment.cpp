@@ -106,6 +106,8 @@ Time Attachment::repeat_due() const {
   }
   if (polls_ && !beacons_.ever_heard()) interval = std::min(interval, kPoll);
   if (is_late(sent_)) interval = std::max(interval, busy_repeat_);
+  // A busy node drops what it has not read by then. A box that backed off would lose its picture.
+  if (is_orphan_ && answered_at_ == kNever) interval = std::min(interval, kSlowRepeat);
   return sent_ + interval;
 }
 

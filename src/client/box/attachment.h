@@ -27,6 +27,8 @@ class Attachment {
   // All the boxes of a failed node ask at once, and their repeats would bury the node that adopts
   // them. Its film comes whether or not the box has heard of the grant.
   void ask_as_one_of_a_crowd();
+  // The box has no other node, so it does not back off until this one has answered.
+  void ask_as_an_orphan() { is_orphan_ = true; }
   // Whatever has held the box up may have held up its node too, and all the other boxes. So the box
   // then takes the node for busy, and holds nothing against it for a moment.
   void notice_hold_up(Time now);
@@ -107,6 +109,7 @@ class Attachment {
   int unanswered_ = 0;  // Wants sent since its last answer
   std::uint32_t wants_heard_ = 0;
   bool pressed_ = true;
+  bool is_orphan_ = false;
   bool in_crowd_ = false;
   bool serving_ = true;
   bool lost_ = false;

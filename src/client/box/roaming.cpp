@@ -194,6 +194,7 @@ void Roaming::begin_trial(Time now, Cause cause) {
   trial_ = {std::make_unique<Attachment>(now, node, command_, uplink_, jitter_, hears_multicast),
             cause, now};
   if (cause == Cause::kHome) trial_->candidate->poll_for_want_of_beacons();
+  if (cause == Cause::kFailure) trial_->candidate->ask_as_an_orphan();
   if (cause == Cause::kFailure && condition_.settled && !condition_.nearly_dry) {
     trial_->candidate->ask_as_one_of_a_crowd();
   }

@@ -229,16 +229,20 @@ TEST_F(Overload, ANodeAdoptsAllOfItsOnlyPeersViewersWithinFiveSeconds) {
   EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0) << report.verdict.to_string();
 }
 
+class OverloadBySeed : public Overload, public testing::WithParamInterface<int> {};
+
 // They were admitted while they shared a few streams, and so took little time.
-TEST_F(Overload, ExpectedToFailPeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm) {
+TEST_P(OverloadBySeed, PeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm) {
   settings_ = {"cluster.access_nodes=3", "audience.0.titles={ranks=1}",
-               "fault=[{at_s=47, kind='kill', target='access:0'}]"};
+               "fault=[{at_s=47, kind='kill', target='access:0'}]",
+               "seed=" + std::to_string(GetParam())};
   const Report report = run(kHub, [](Seconds) { return 1.0; });
   EXPECT_EQ(after_[46].gap_frames, 0) << "the storm alone was too much";
   EXPECT_EQ(after_.back().gap_frames, after_[57].gap_frames) << "they never caught up";
-  const auto late = report.verdict.counts[raw(Promise::kResume)];
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+  EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0) << report.verdict.to_string();
 }
+
+INSTANTIATE_TEST_SUITE_P(Seed, OverloadBySeed, testing::Values(2, 3, 5));
 
 }  // namespace
 }  // namespace kvod::lab::simulate
