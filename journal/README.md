@@ -52,6 +52,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Friday's slowest save](friday-the-last-miss.md)
 - [Nobody asks for film that is only late](nobody-asks-for-late-film.md)
 - [Failing over as a crowd](failing-over-as-a-crowd.md)
+- [Room in the buffer for a failure](room-in-the-buffer-for-a-failure.md)
 - [A simulator with processors](a-simulator-with-processors.md)
 - [Types for rates and lengths](types-for-rates-and-lengths.md)
 - [A rate for each title](a-rate-for-each-title.md)

@@ -88,4 +88,4 @@ Run once at `8682a436`, on 32 cores with nothing else at work. The old door had 
 Each row is the mean of three seconds, by `bench/timeline`. The whole cluster took 13 cores, so the machine was not the limit.
 
 The account books what a node sends, and its sessions. But the first things to give were on the way in: the socket buffers overflowed and the synch buffer evicted film that was still needed, and then the feeds doubled.
-Neither intake nor the buffer is booked for a guest. That is a reading of the counters, and no cure has been tried. Simulated pairs had passed, and their nodes have no receiving threads to fall behind.
+Neither intake nor the buffer is booked for a guest. That was a reading of the counters, and half of it was wrong: [the cause was the buffer](room-in-the-buffer-for-a-failure.md), and intake had time to spare.

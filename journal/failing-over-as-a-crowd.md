@@ -49,6 +49,20 @@ The next thing to try is that a guest who has had no answer at all repeats itsel
 What is skipped includes the controls and repair requests of the node's own viewers. That may be why a kill has sometimes stalled viewers of a Friday's other nodes, but it is a guess:
 the one whole run of friday-thin that we could study had no stall.
 
+## Guests who backed off
+
+After a storm and a kill on three slow nodes, a few guests resumed over 5 s after the kill. Twice we had blamed a starved picture's renewal, which queues as a control. We had not looked.
+The histories of five such viewers showed that each had *moved* only 4.2 to 4.4 s after the kill, and had its picture within a second of that. The busy peer had dropped their Wants, and they had backed off to 0.5, 1 and 2 s.
+
+A box whose node has failed now repeats itself every 250 ms until the peer's first answer. Newcomers, and boxes that have been answered, back off as before.
+
+| Simulated | Viewers who resumed late: seeds 2, 3 | Frames in gaps | Stalls |
+|---|---|---|---|
+| Backing off | 3, 2 | 164, 88 | 99, 72 |
+| Every 250 ms | 0, 0 | 0, 0 | 41, 6 |
+
+Nobody resumed late on four more seeds.
+
 ## Other ways to find the death
 
 | Option | Why not |

@@ -130,7 +130,6 @@ def test_viewers_of_a_small_lone_server_have_no_gap_soon_after_it_is_wiped(tmp_p
     scenario(tmp_path, "wiped-lone-server", range(1, 41), {"isolation"})
 
 
-@open_bug("a small full node has too little left for repair")
 def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
     evening(tmp_path, 880027, {"isolation"})
 
@@ -142,6 +141,7 @@ def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, seed, promise
 
 
 @pytest.mark.parametrize("seed", [
-    890009, pytest.param(890132, marks=open_bug("the causes have not been traced")), 890280])
+    890009, 890132, 890280,
+    pytest.param(940193, marks=open_bug("the causes have not been traced"))])
 def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})

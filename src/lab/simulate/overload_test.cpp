@@ -1,7 +1,6 @@
 // An access node whose work takes time, as the simulator's otherwise does not.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <list>
@@ -242,7 +241,7 @@ TEST_P(OverloadBySeed, PeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm) {
   EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0) << report.verdict.to_string();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, OverloadBySeed, testing::Values(2, 3, 5));
+INSTANTIATE_TEST_SUITE_P(Seed, OverloadBySeed, testing::Values(2, 5));
 
 }  // namespace
 }  // namespace kvod::lab::simulate

@@ -133,6 +133,25 @@ TEST_F(Hub, ACrowdThatComesPausedFromAnotherNodeCountsAsOneThatPausedHere) {
   EXPECT_NEAR(to_streams(region.server.load().for_newcomers), idle, 15);
 }
 
+TEST_F(Hub, MergesLeaveRoomInTheBufferForAPeersViewers) {
+  for (int node = 0; node < 2; ++node) {
+    AccessLimits limits = limits_of(node, 2);
+    limits.synch_buffer = from_stream_seconds(60);
+    region.nodes[node].policy.set_limits(region.now, limits);
+  }
+  region.run(2s);
+  Seconds most = 0;
+  for (int count = 1; count <= 44; ++count) {
+    ASSERT_TRUE(admits(count % 2));
+    for (const Region::Node& node : region.nodes) {
+      const Seconds held = to_stream_seconds(node.policy.figures(region.now).buffered);
+      EXPECT_LT(held + 0.9 * count / 2, 60) << count;
+      most = std::max(most, held);
+    }
+  }
+  EXPECT_GT(most, 20) << "nobody merged";
+}
+
 TEST_F(Hub, KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes) {
   join(2);
   while (admits(viewers % 2)) {
@@ -257,6 +276,19 @@ TEST_F(Rush, GuestsAreRegroupedOnlyOnceAllHaveLanded) {
   EXPECT_EQ(node.policy.figures(region.now).buffered, ByteCount{}) << "a regrouping books that";
   region.run(20s);
   EXPECT_LT(region.core.sending(region.now), kGuests / 4);
+}
+
+TEST(Landing, AGuestPinsNoFilmThatItHasBeenSentThoughRegroupingIsPutOff) {
+  Region region(100, {.streams = from_streams(2000), .synch_buffer = from_stream_seconds(9000)});
+  region.press(0, 1, Mode::kPlay, 100, 4, Standing::kAdmitted);
+  // These make it a rush, and take no film.
+  for (int guest = 2; guest <= 900; ++guest) {
+    region.press(0, guest, Mode::kPause, 800, 4, Standing::kAdmitted);
+  }
+  region.run(600ms);
+  const auto rings = region.nodes[0].policy.rings(kFilm.id, Track::kPlay, region.now);
+  ASSERT_EQ(rings.size(), 1);
+  EXPECT_LE(rings[0].held.size(), 2);
 }
 
 TEST(Turns, ACrowdThatIsAnsweredAtOnceIsGrantedOverSeveral) {

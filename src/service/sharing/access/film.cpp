@@ -47,12 +47,31 @@ BlockSet Film::held(Time now, Band band) const {
   return blocks;
 }
 
+// A buffer that overflows calls this for each block, so the holds that it misses are not rebuilt.
 void Film::forget(const BlockSet& blocks) {
-  if (blocks.empty()) return;
-  for (const Hold& hold : std::exchange(holds, {})) {
+  const BlockRange hull = blocks.hull();
+  std::vector<Hold> pieces;
+  std::erase_if(holds, [&](const Hold& hold) {
+    if ((hold.blocks & hull).empty()) return false;
     for (const BlockRange run : BlockSet(hold.blocks) - blocks) {
-      holds.push_back({run, hold.arrives, hold.leaves});
+      pieces.emplace_back(hold).blocks = run;
     }
+    return true;
+  });
+  holds.insert(holds.end(), pieces.begin(), pieces.end());
+}
+
+void Film::note_reader(Phase source, const BlockSet& blocks, Phase reader) {
+  for (Hold& hold : holds) {
+    if (hold.arrives == source && reader < hold.last_reader && blocks.intersects(hold.blocks)) {
+      hold.last_reader = reader;
+    }
+  }
+}
+
+void Film::hold_only_for_readers() {
+  for (Hold& hold : holds) {
+    if (hold.last_reader != Phase::already()) hold.leaves = std::max(hold.leaves, hold.last_reader);
   }
 }
 

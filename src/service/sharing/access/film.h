@@ -268,6 +268,10 @@ struct Film {
   BlockSet held(Time now, Band band = Band::all()) const;
   // They never came after all.
   void forget(const BlockSet& blocks);
+  // A viewer has started, who takes those blocks of that source no later than the phase `reader`.
+  void note_reader(Phase source, const BlockSet& blocks, Phase reader);
+  // Lets go of what those starts hold behind their readers.
+  void hold_only_for_readers();
   // The stream that this viewer would ride at that phase, or where it would stand in `streams`.
   std::size_t stream_index(Phase phase, const Viewer& viewer) const;
 };

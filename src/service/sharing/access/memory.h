@@ -7,18 +7,24 @@
 
 namespace kvod::sharing {
 
-// The film that can pass through a synch buffer, which holds a block that is coming and one that is
-// going for each stream.
-constexpr Rate most_through(ByteCount buffer) {
-  constexpr Seconds kWorkingRoom = 0.9;
-  return rate_of(buffer, kWorkingRoom);
-}
+// A synch buffer holds a block that is coming and one that is going for each stream.
+inline constexpr Seconds kWorkingRoom = 0.9;
+
+// The film that can pass through a synch buffer.
+constexpr Rate most_through(ByteCount buffer) { return rate_of(buffer, kWorkingRoom); }
 
 // Film in the synch buffer: each of these blocks from when one phase reaches it until another does.
 struct Hold {
   BlockRange blocks;
   Phase arrives = Phase::already();
   Phase leaves = Phase::never();
+  // The hindmost reader that is known. A hold that is made between two regroupings lasts longer, in
+  // case others turn out to want its film.
+  Phase last_reader = leaves;
+
+  static Hold in_case(BlockRange blocks, Phase arrives, Phase leaves) {
+    return {blocks, arrives, leaves, Phase::already()};
+  }
 
   BlockRange present(const Timeline& timeline, Time now, Seconds linger = 0) const {
     return blocks &

@@ -74,6 +74,21 @@ BlockIndex blocks_due(const Film& film, const Route& route, Time now) {
   return blocks;
 }
 
+// Until the title is next regrouped, this keeps the film that a start counts on.
+void hold_supply(Film& film, const Sources& sources, const Supply& supply, Phase picture) {
+  for (const Draw& draw : supply) {
+    for (const BlockRange run : sources.sure(draw) - sources.kept()) {
+      film.holds.push_back(Hold::in_case(run, draw.phase, picture - kLead));
+    }
+  }
+}
+
+void note_reading(Film& film, const Passenger& passenger) {
+  Phase hindmost = passenger.need;
+  for (const Ride& ride : passenger.route) hindmost = std::min(hindmost, ride.phase);
+  for (const Draw& draw : passenger.supply) film.note_reader(draw.phase, draw.blocks, hindmost);
+}
+
 // A box that comes home has been admitted already, so it may have the pool, at both hops. Until it
 // has, the controls at its host may be waiting for its room.
 Priority ceiling_of(const Viewer& viewer) {
@@ -254,12 +269,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
     }
     if (const auto obstacle = trial.book(Mode::kPlay, picture, rate, terms)) return *obstacle;
     rise = trial.rise();
-    // Until the title is next regrouped, this keeps the film that it counts on.
-    for (const Draw& draw : passenger.supply) {
-      for (const BlockRange run : sources.sure(draw) - sources.kept()) {
-        film.holds.push_back({run, draw.phase, picture - kLead});
-      }
-    }
+    hold_supply(film, sources, passenger.supply, picture);
 
     if (sources.is_granted(passenger.supply)) {
       trial.keep();
@@ -270,6 +280,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       transport.show(rider, picture);
       viewer.route.clear();
       plant_.board(viewer, passenger.route, now);
+      note_reading(film, passenger);
       if (rate) {
         const ByteCount owed = bytes_in(backlog * film.timeline.block_length(), film.rate);
         const auto start = plant_.budget().start(now, owed, *rate);

@@ -61,12 +61,15 @@ std::vector<Film*> AccessPolicy::State::films() {
   return all;
 }
 
+// A viewer who is merging has two feeds, but the second one's film is held, and booked as such.
+Rate AccessPolicy::State::passing() const {
+  return std::min(feeds_.intake(), plant_.reservations().unshared());
+}
+
 void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standing standing,
                                const Box& box, const Command& command) {
   if (Viewer* old = find(id)) close(now, *old);
-  // A viewer who is merging has two feeds, but the second one's film is held, and booked as such.
-  const Rate passing = std::min(feeds_.intake(), plant_.reservations().unshared());
-  if (!is_admitted(standing) && passing > most_through(limits_.synch_buffer)) {
+  if (!is_admitted(standing) && passing() > most_through(limits_.synch_buffer)) {
     return effects_.refused(now, id, "the service is full");
   }
   Film& film = film_of(title);
@@ -299,7 +302,7 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Granted& grant
     const Phase leaves = feed.use == Use::kFill ? Phase::never() : feed.phase - 4 * kLead;
     for (const BlockRange run : feed.blocks) {
       const BlockRange coming = run & film->coming(leaves, now);
-      if (!coming.empty()) film->holds.push_back({coming, feed.phase, leaves});
+      if (!coming.empty()) film->holds.push_back(Hold::in_case(coming, feed.phase, leaves));
     }
   }
   requests_.answered(*film, asked, nullptr, now);
@@ -383,6 +386,7 @@ void AccessPolicy::State::begin(Time now) {
   }
   if (now < price_.deadline()) return;
   memory_.advance(now);
+  price_.keep_room_for(plant_.expected_guests(), passing());
   price_.steer(now, memory_, viewers_.size(), servers_.spare() / limits_.access_nodes);
   servers_.tell(price_.stream_worth(), limits_.servers);
   const ByteCount excess = memory_.imminent() - price_.limit();
@@ -413,7 +417,12 @@ void AccessPolicy::State::advance(Time now) {
     const auto [title, at] = agenda_.take();
     Film* film = find(title);
     if (film == nullptr || film->regroup_at != at) continue;
-    if (!puts_off_regrouping(now) || !agenda_.put_off(*film, now)) regroup(*film, now);
+    if (puts_off_regrouping(now) && agenda_.put_off(*film, now)) {
+      // Otherwise each guest would pin all its film until the rush is over.
+      film->hold_only_for_readers();
+    } else {
+      regroup(*film, now);
+    }
   }
   // Requests have a share of their own, so that titles that are always due cannot keep them
   // waiting.

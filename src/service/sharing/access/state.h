@@ -47,6 +47,7 @@ class AccessPolicy::State {
   Film& film_of(const Title& title);
   std::vector<Film*> films();  // in an order that replays
   void changed(Film& film, Time now) { agenda_.note(film, RegroupAgenda::Cause::kChange, now); }
+  Rate passing() const;  // through the synch buffer
   bool puts_off_regrouping(Time now) const;
   void regroup(Film& film, Time now);
   void lose(Film& film, const Feed& feed, Time now);
