@@ -46,11 +46,11 @@ timed: build-tests $(SANITIZED) players
 	@echo 'subdirs($(addprefix ../,build $(SANITIZED)))' >build-all/CTestTestfile.cmake
 	$(CTEST) -j $(TIMED_JOBS) --test-dir build-all -L real_time --output-junit timed.xml
 
-# A timed test has no network, so it installs hls.js from npm's cache, which this fills.
+# A timed test has no network, and Debian has no hls.js, Shaka Player or dash.js.
 players: test-packages
-	@mkdir -p build/hls-player
-	cp tests/hls-player/package*.json build/hls-player
-	cd build/hls-player && npm ci --ignore-scripts --no-audit --prefer-offline
+	@mkdir -p build/web-players
+	cp tests/web-players/package*.json build/web-players
+	cd build/web-players && npm ci --ignore-scripts --no-audit --prefer-offline
 
 quick: build-tests
 	$(CTEST) -j $(JOBS) --test-dir build -L virtual_time

@@ -20,8 +20,11 @@ Each of its twelve finds was seen at least twice, and passed with its trigger le
 
 ## Choices
 
-**The early sidecar.** The tester proposed to refuse the sidecar itself. But rule 1 lets a first sidecar take a film over, and nothing tells it from a late one. So the harm is stopped a step later,
-and until then the old film has the early sidecar's id and labels beside its own. The tester's script also wants the second film published, so it still fails, though no token opens a wrong film.
+**The early sidecar.** The tester proposed to refuse the sidecar itself. But rule 1 lets a first sidecar take a film over, and nothing tells it from a late one. So we first stopped the harm a step later,
+and until then the old film had the early sidecar's id and labels beside its own.
+That left the wrong answer when the labels were the other way round: an adult film took the next film's `kids`.
+Windows already had the rule that a match by contents alone widens nothing, so labels now have it too, where the sidecar also gives a named film another title. The script then passes.
+Refusing every such sidecar would have been shorter, but would break rule 1 for a working title. A film that has only its file's name still takes its first sidecar, whichever it is.
 My first guard covered every film that had been taken over. The model test then refused plain corrections after a rename, and after the upgrade.
 
 **The copied library** and a sidecar whose labels were changed after the upgrade are the same files. One test wanted the second applied at once. It now ingests the unchanged library first, as the upgrade's steps say.

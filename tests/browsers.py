@@ -1,10 +1,14 @@
 """Chromium, with the gateway's page or hls.js in it."""
 
 import contextlib
+import functools
+import http.server
 import os
 import shutil
 import signal
 import subprocess
+import tempfile
+import threading
 import time
 
 from selenium import webdriver
@@ -13,7 +17,9 @@ from selenium.webdriver.common.by import By
 
 from harness import ROOT, wait_until
 from players import frozen
-from viewing import BITS, FPS, runs_of
+from viewing import BITS, FPS, decode_numbers, runs_of
+
+WEB_PLAYERS = ROOT / "build" / "web-players" / "node_modules"  # by `make players`
 
 
 def chromium(*flags):
@@ -125,6 +131,11 @@ class Page:
         self.driver.execute_script(RECORD_FRAMES)
         self.press(f"#films li:last-child {button}", "playing")
 
+    def watch_video(self, name):
+        self.driver.execute_script(f"window.video = document.getElementById('{name}');"
+                                   + NOTE_PICTURES)
+        return WebPlayer(self.driver)
+
     def frame(self):
         in_picture, believed = self.driver.execute_script(READ_PICTURE)
         assert in_picture == believed
@@ -180,31 +191,35 @@ class Page:
 
 
 # Notes the number in each picture that reaches the screen, and the frame that its time says it is.
-PLAY_WITH_HLS_JS = f"""
-  const video = document.body.appendChild(document.createElement('video'));
+NOTE_PICTURES = f"""
+  const video = window.video ?? document.body.appendChild(document.createElement('video'));
   video.controls = true;
-  // Chromium calls a host with only loopback offline, and hls.js then retries nothing.
+  // Chromium calls a host with only loopback offline, and players then retry nothing.
   Object.defineProperty(navigator, 'onLine', {{value: true}});
-  const hls = new Hls(arguments[1]);
-  Object.assign(window, {{video, hls, seen: [], failures: []}});
-  hls.on(Hls.Events.ERROR, (_, error) => error.fatal && failures.push(error.details));
+  Object.assign(window, {{video, seen: [], failures: []}});
   const row = new OffscreenCanvas({BITS}, 1).getContext('2d', {{willReadFrequently: true}});
   video.requestVideoFrameCallback(function note(_, {{mediaTime}}) {{
+    video.requestVideoFrameCallback(note);
+    // No script may read a protected picture, so only `pause_and_look` checks those.
+    if (video.mediaKeys) return seen.push(Array(2).fill(Math.round(mediaTime * {FPS})));
     const picture = new VideoFrame(video);
     row.drawImage(picture, 0, 340, 640, 4, 0, 0, {BITS}, 1);
     const cells = row.getImageData(0, 0, {BITS}, 1).data.filter((_, n) => n % 4 === 0);
     seen.push([[...cells].reduce((sum, cell, bit) => sum | (cell > 127) << bit, 0),
                Math.round(picture.timestamp / 1e6 * {FPS})]);
     picture.close();
-    video.requestVideoFrameCallback(note);
   }});
+"""
+PLAY_WITH_HLS_JS = NOTE_PICTURES + """
+  window.hls = new Hls(arguments[1]);
+  hls.on(Hls.Events.ERROR, (_, error) => error.fatal && failures.push(error.details));
   window.reporter = window.reportToKvod?.(video, hls);
-  if (arguments[1].native) {{
-    Object.assign(video, {{crossOrigin: 'anonymous', src: arguments[0]}});
-  }} else {{
+  if (arguments[1].native) {
+    Object.assign(video, {crossOrigin: 'anonymous', src: arguments[0]});
+  } else {
     hls.loadSource(arguments[0]);
     hls.attachMedia(video);
-  }}
+  }
   video.play();
 """
 READ_PITCH = """
@@ -219,9 +234,9 @@ READ_PITCH = """
 """
 
 
-class HlsJs:
-    def __init__(self, driver, library, site):
-        self.driver, self.library, self.site = driver, library, site
+class WebPlayer:
+    def __init__(self, driver, library="", script="", site=""):
+        self.driver, self.library, self.script, self.site = driver, library, script, site
         self.run = driver.execute_script
 
     def play(self, url, reports=False, **settings):
@@ -232,31 +247,48 @@ class HlsJs:
                      " new URL('/report.js', arguments[0])", url)
             wait_until(lambda: self.run("return 'reportToKvod' in window"))
         self.run(self.library)
-        self.run(PLAY_WITH_HLS_JS, url, settings)
+        self.run(self.script, url, settings)
 
     def watch_past(self, frame, reordered=0):
         """The frames that were seen since the last call, each of them at its own time. hls.js
         counts time from the first decoding, which B-frames put `reordered` frames early."""
         wait_until(lambda: self.run(f"return failures.length || seen.at(-1)?.[0] > {frame}"))
-        assert not self.run("return failures")
+        assert not (failures := self.run("return failures")), failures
         seen = self.run("return seen.splice(0)")
         assert all(abs(number + reordered - by_time) <= 1 for number, by_time in seen), seen
         return [number for number, _ in seen]
 
+    def pause_and_look(self):
+        """The number in the picture on the screen, once that is the one of its time."""
+        def shows_its_time():
+            with tempfile.NamedTemporaryFile(suffix=".png") as shot:
+                self.run("return video").screenshot(shot.name)
+                numbers = decode_numbers("-i", shot.name)
+            return abs(numbers[0] - self.run("return video.currentTime") * FPS) <= 2 and numbers
 
-def fetch_hls_js(folder):
-    """Debian has no hls.js, so npm fetches it."""
-    folder = shutil.copytree(ROOT / "tests" / "hls-player", folder / "hls-player")
-    subprocess.run(["npm", "ci", "--ignore-scripts", "--no-audit", "--prefer-offline"], cwd=folder,
-                   check=True)
-    (folder / "page.html").write_text("<!doctype html><body>")
+        self.run("video.controls = false; video.pause()")
+        return wait_until(shows_its_time)[0]
 
 
 @contextlib.contextmanager
-def hls_js_in_chromium(folder, *flags):
-    if not (folder / "hls-player").exists():
-        fetch_hls_js(folder)
-    folder = folder / "hls-player"
-    with chromium("--autoplay-policy=no-user-gesture-required", *flags) as driver:
-        yield HlsJs(driver, (folder / "node_modules/hls.js/dist/hls.min.js").read_text(),
-                    (folder / "page.html").as_uri())
+def empty_page():
+    """A file would not do, since EME needs an origin."""
+    files = functools.partial(http.server.SimpleHTTPRequestHandler,
+                              directory=ROOT / "tests" / "web-players")
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), files) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}/page.html"
+        finally:
+            server.shutdown()
+
+
+@contextlib.contextmanager
+def player_in_chromium(library, script, *flags):
+    flags += ("--autoplay-policy=no-user-gesture-required",)
+    with empty_page() as site, chromium(*flags) as driver:
+        yield WebPlayer(driver, (WEB_PLAYERS / library).read_text(), script, site)
+
+
+def hls_js_in_chromium(*flags):
+    return player_in_chromium("hls.js/dist/hls.min.js", PLAY_WITH_HLS_JS, *flags)

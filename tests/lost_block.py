@@ -7,6 +7,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from apps import dash_url
 from browsers import hls_js_in_chromium
 from harness import Cluster, wait_until
 from players import CableBox, Fetcher, frames_from_vlc, hls_url, rtsp_url
@@ -26,8 +27,8 @@ def in_ffmpeg(*source):
          "passthrough", "-frames", str(SECONDS * FPS), "-f", "rawvideo", "-"], timeout=90))
 
 
-def in_browser(folder, url, **settings):
-    with hls_js_in_chromium(folder, "--no-sandbox") as player:
+def in_browser(url, **settings):
+    with hls_js_in_chromium("--no-sandbox") as player:
         player.play(url, **settings)
         wait_until(lambda: player.run(f"return seen.at(-1)?.[0] > {SECONDS * FPS}"), 90)
         return [number for number, _ in player.run("return seen")]
@@ -47,11 +48,12 @@ def main(folder):
     with Cluster(folder / "cluster") as cluster, ThreadPoolExecutor() as pool:
         ingest_counter_film(cluster)
         subprocess.run(["nft", "-f", "-"], input=DROP, text=True, check=True)
-        seen = {"hls.js": in_browser(folder, hls_url(cluster, 1))}
+        seen = {"hls.js": in_browser(hls_url(cluster, 1))}
         players = {
             "FFmpeg": pool.submit(in_ffmpeg, "-i", hls_url(cluster, 2)),
+            "DASH": pool.submit(in_ffmpeg, "-i", dash_url(cluster, 7)),
             "VLC": pool.submit(frames_from_vlc, hls_url(cluster, 3), SECONDS),
-            "Chromium": pool.submit(in_browser, folder, hls_url(cluster, 4), native=True),
+            "Chromium": pool.submit(in_browser, hls_url(cluster, 4), native=True),
             "RTSP": pool.submit(over_rtsp, rtsp_url(cluster, 5), folder / "rtsp.ts")}
         seen.update({name: player.result() for name, player in players.items()})
         subprocess.run(["nft", "delete", "table", "ip", "fault"], check=True)

@@ -82,7 +82,7 @@ def test_a_broadcast_by_rtp_is_encoded_and_plays_in_the_page_and_by_hls(cluster,
             page.press("#live", "playing")
             wait_until(lambda: page.frame() > caught_up + FPS)
 
-        with hls_js_in_chromium(tmp_path) as player:
+        with hls_js_in_chromium() as player:
             player.play(hls_url(cluster, 21) + "&start=0")
             assert player.watch_past(2 * FPS)[0] < FPS
             player.play(hls_url(cluster, 22) + "&start=live")

@@ -7,7 +7,6 @@ import sys
 
 import pytest
 
-from browsers import fetch_hls_js
 from harness import ROOT
 from viewing import runs_of
 
@@ -19,7 +18,6 @@ LOST_SEGMENT = range(240, 264)
 @pytest.fixture(scope="module")
 def seen(tmp_path_factory):
     folder = tmp_path_factory.mktemp("gap")
-    fetch_hls_js(folder)
     # VLC refuses to be root.
     own_network = ["unshare", "--net", "--map-user=1000", "--map-group=1000", "--keep-caps"]
     output = subprocess.check_output(
@@ -28,7 +26,7 @@ def seen(tmp_path_factory):
     return json.loads(output.splitlines()[-1])
 
 
-@pytest.mark.parametrize("player", ["FFmpeg", "VLC"])
+@pytest.mark.parametrize("player", ["FFmpeg", "VLC", "DASH"])
 def test_a_slate_takes_the_place_of_each_frame_of_the_segment(seen, player):
     frames = seen[player][seen[player].index(200):][:140]
     assert frames == [SLATE if frame in LOST_SEGMENT else frame for frame in range(200, 340)]

@@ -83,8 +83,8 @@ def test_vlc_resumes_seeks_and_outlives_its_node(cluster):
 
 
 @pytest.fixture(scope="module")
-def browser_with_hls_js(tmp_path_factory):
-    with hls_js_in_chromium(tmp_path_factory.mktemp("npm")) as player:
+def browser_with_hls_js():
+    with hls_js_in_chromium() as player:
         yield player
 
 

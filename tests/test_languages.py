@@ -125,7 +125,7 @@ def test_without_https_the_page_resumes_in_the_browsers_own_player(cluster, page
 
 
 def test_with_b_frames_the_script_gives_hls_js_the_films_clock(cluster, tmp_path):
-    with hls_js_in_chromium(tmp_path) as hls_js:
+    with hls_js_in_chromium() as hls_js:
         hls_js.play(hls_url(cluster, 14) + "&start=8", reports=True)
         number, by_time = wait_until(lambda: hls_js.run("return seen.at(-1)"))
         ahead_s = hls_js.run("video.pause(); return video.currentTime - reporter.filmTime()")
@@ -133,7 +133,7 @@ def test_with_b_frames_the_script_gives_hls_js_the_films_clock(cluster, tmp_path
 
 
 def test_hls_js_takes_the_aac_twin_and_times_subtitles_by_the_picture(cluster, tmp_path):
-    with hls_js_in_chromium(tmp_path) as hls_js:
+    with hls_js_in_chromium() as hls_js:
         hls_js.play(hls_url(cluster, 4) + "&start=8")
         seen = hls_js.watch_past(9 * FPS, reordered=2)
         assert seen == sorted(seen)

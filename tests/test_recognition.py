@@ -302,8 +302,16 @@ def test_films_of_one_name_get_their_year_or_series(cluster, tmp_path):
     assert [title["name"] for title in listed] == names
 
 
-@pytest.mark.parametrize("field", ["Encryption", "Copy_Protection"])
-def test_a_package_that_asks_for_protection_needs_clear(cluster, tmp_path, field):
+def test_a_package_that_asks_for_encryption_gets_it_unless_it_is_let_in_clear(cluster, tmp_path):
+    for name, asks, flags in ("Asks", "Y", []), ("Waived", "Y", ["--clear"]), ("Plain", "N", []):
+        delivery = package(tmp_path / name, name, name, Encryption=asks)
+        cluster.kvod("ingest", delivery, *flags)
+        cluster.kvod("ingest", delivery)
+        assert bool(editions(cluster, name)[0]["protection"]) == (name == "Asks")
+
+
+def test_a_package_that_asks_for_output_protection_needs_an_option(cluster, tmp_path):
+    field = "Copy_Protection"
     cluster.kvod("ingest", package(tmp_path / "no", f"No {field}", f"NO{field}", **{field: "N"}))
     asking = package(tmp_path / "yes", field, field, **{field: "Y"})
     for flags in [], ["--dry-run"]:

@@ -4,8 +4,8 @@
 #include <fstream>
 
 #include "base/core/error.h"
+#include "client/gateway/hls/cmaf.h"
 #include "client/gateway/hls/cmcd.h"
-#include "client/gateway/hls/package.h"
 #include "client/gateway/pass.h"
 #include "client/gateway/rtsp/message.h"
 #include "client/gateway/url.h"
@@ -144,6 +144,10 @@ bool transport_stream(Dice& dice) {
 
   if (const auto package = gateway::hls::Package::of(kTitle, 0, block)) {
     ensure(package->key_frame_bytes <= package->renditions.at(0).size(), "a key frame is within");
+    accepted([&] {
+      gateway::hls::cmaf::fragments(kTitle, 0, *package, package->encoding);
+      gateway::hls::cmaf::header(kTitle, *package, package->encoding, dice.one_in(2) ? 0 : 1);
+    });
   }
   playout::Playout playout(kTitle, {});
   const box::FrameRun run{.first = static_cast<FrameIndex>(dice.below(2)),

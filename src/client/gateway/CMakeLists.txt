@@ -9,5 +9,5 @@ endforeach()
 file(CONFIGURE OUTPUT site.inc CONTENT "@entries@" @ONLY)
 
 kvod_library(gateway FOLDERS hls rtsp web USES kvod_settop kvod_playout kvod_daemon kvod_upkeep
-  absl::btree OpenSSL::SSL PkgConfig::icu PkgConfig::uriparser)
+  kvod_media_mp4 absl::btree absl::time PkgConfig::pugixml OpenSSL::SSL PkgConfig::icu PkgConfig::uriparser)
 target_include_directories(kvod_gateway PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

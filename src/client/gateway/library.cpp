@@ -127,6 +127,7 @@ std::optional<Title> Library::find_retired(std::string_view name) const {
 
 Title Library::complete(Title title) const {
   if (const std::optional<Title> listed = find(title.id)) {
+    if (listed->protection) title.protection = listed->protection;
     title.subtitles = listed->subtitles;
     title.captions = listed->captions;
     title.rate_kbps = listed->rate_kbps;

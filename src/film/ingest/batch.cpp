@@ -28,7 +28,11 @@ Submission Batch::submit(const Delivery& delivery) const {
   store::Catalog::check_id(submission.id);
   submission.guide = GuideEntry(delivery.metadata, options_.labels, options_.zone);
   submission.replace = options_.replace;
-  submission.clear = options_.clear;
+  using enum Submission::Protect;
+  if (options_.clear) submission.protect = kNo;
+  if (options_.protect) submission.protect = kWithAnyKeys;
+  if (!options_.keys.cpix.empty()) submission.protect = kWithTheseKeys;
+  submission.protection = options_.keys.fulfil();
   submission.others_have_windows = has_windows_;
   submission.another_is_called = [this, file = delivery.file](const std::string& name) {
     const auto found = by_name_.find(name);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "film/ingest/decide.h"
+#include "film/ingest/delivery/content_keys.h"
 #include "film/ingest/delivery/delivery.h"
 
 namespace kvod::ingest {
@@ -17,6 +18,8 @@ class Batch {
     std::string zone;  // of licences that give none
     bool replace = false;
     bool clear = false;  // publishes unprotected what asks for protection
+    bool protect = false;
+    KeyOrder keys;
   };
 
   Batch(const Deliveries& found, Options options);

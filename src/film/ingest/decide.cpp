@@ -99,6 +99,17 @@ Match match(const Film& twin, const Submission& submission) {
   return guide.is_sidecar_seen_by(twin) ? Match::kSidecar : Match::kContents;
 }
 
+// Only the contents tie this sidecar to the film, so it may be the next film's.
+void require_no_wider_rights(const Film& twin, const Submission& submission) {
+  const GuideEntry& guide = submission.guide;
+  if (guide.would_widen_window_of(twin)) ask_which(twin, "has this master, and a narrower licence");
+  const bool renames =
+      guide.sidecar() && !guide.sidecar()->name.empty() && !has_stand_in_name(twin);
+  if (renames && !has_checksum(submission) && guide.would_add_label_to(twin)) {
+    ask_which(twin, "has this master, under another title and with other labels");
+  }
+}
+
 const Film* find_by_contents(const Submission& submission, std::span<const Film> films) {
   for (const Match best : {Match::kId, Match::kName, Match::kSidecar, Match::kContents}) {
     const Films twins = those(films, [&](const Film& film) {
@@ -109,10 +120,7 @@ const Film* find_by_contents(const Submission& submission, std::span<const Film>
     if (twins.size() > 1 && (submission.guide.sidecar() || submission.origin == IdOrigin::kGiven)) {
       ask_which(*twins[0], "is one of several with this master");
     }
-    if (submission.named_by == NamedBy::kDelivery &&
-        submission.guide.would_widen_window_of(*twins[0])) {
-      ask_which(*twins[0], "has this master, and a narrower licence");
-    }
+    if (submission.named_by == NamedBy::kDelivery) require_no_wider_rights(*twins[0], submission);
     return twins[0];
   }
   return nullptr;
@@ -295,6 +303,31 @@ Action judge_master(const Submission& submission, const Film& film) {
   return {Action::Kind::kReplace, film};
 }
 
+// Ingest only ever adds protection, so no repeat takes it away or changes a film's keys.
+void protect(const Submission& submission, Action& action) {
+  using enum Submission::Protect;
+  // A package that was once let in with --clear may be repeated without.
+  const bool is_news = action.kind == Action::Kind::kAdd || action.kind == Action::Kind::kReplace ||
+                       !submission.guide.is_package_seen_by(action.film);
+  if (is_news) submission.require_no_output_protection();
+  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
+  const bool is_asked_for = submission.protect == kIfItsPackageAsks
+                                ? is_news && sidecar && !sidecar->protection.empty()
+                                : submission.protect != kNo;
+  const std::optional<Protection>& present = action.film.protection.value;
+  if (!present) {
+    if (is_asked_for) action.film.protection.set(submission.protection);
+  } else if (submission.protect == kWithTheseKeys && *present != submission.protection) {
+    throw Error(R"("{}" has other keys: `kvod titles protect` changes them)",
+                action.film.name.value);
+  } else if (submission.protect == kNo) {
+    action.notes.emplace_back("it stays protected: see `kvod titles unprotect`");
+  } else if (submission.protect == kWithAnyKeys &&
+             present->scheme != submission.protection.scheme) {
+    action.notes.emplace_back("it keeps its scheme: see `kvod titles protect`");
+  }
+}
+
 }  // namespace
 
 Submission Submission::of(const std::string& stem, const std::optional<Metadata>& sidecar,
@@ -337,10 +370,13 @@ const std::string& Submission::unshared_name() const {
               names[0]);
 }
 
-void Submission::require_no_protection() const {
-  if (clear || !guide.sidecar() || guide.sidecar()->protection.empty()) return;
-  throw Error("its package asks for {}, which kvod cannot give: --clear publishes it unprotected",
-              guide.sidecar()->protection);
+void Submission::require_no_output_protection() const {
+  const std::string asked = guide.sidecar() ? guide.sidecar()->protection : "";
+  if (protect != Protect::kIfItsPackageAsks || asked.empty() || asked == "Encryption") return;
+  throw Error(
+      "its package asks for {}, which kvod cannot give: --protect publishes it encrypted, and "
+      "--clear unprotected",
+      asked);
 }
 
 Action decide(const Submission& submission, std::span<const Film> films) {
@@ -363,12 +399,7 @@ Action decide(const Submission& submission, std::span<const Film> films) {
   Action action = film != nullptr ? judge_master(submission, *film)
                                   : Action{Action::Kind::kAdd, new_film(submission, films)};
   Film& next = action.film;
-  // A package that was once let in with --clear may be repeated without.
-  const bool is_published =
-      action.kind == Action::Kind::kAdd || action.kind == Action::Kind::kReplace;
-  if (is_published || !submission.guide.is_package_seen_by(next)) {
-    submission.require_no_protection();
-  }
+  protect(submission, action);
   // To apply it might undo the operator, and to pass over it might leave an ended licence open.
   if (submission.named_by != NamedBy::kIdOption &&
       submission.guide.may_narrow_description_of(next)) {

@@ -11,13 +11,20 @@ namespace kvod::ingest {
 // All that decides what a delivery does. Its file's path, size and date are no part of that.
 struct Submission {
   enum class NamedBy : std::uint8_t { kDelivery, kNameOption, kIdOption };
+  enum class Protect : std::uint8_t {
+    kIfItsPackageAsks,
+    kNo,  // --clear
+    kWithAnyKeys,
+    kWithTheseKeys,  // --cpix
+  };
 
   // Gives it its names and ids. `stem` is its file's. `name` and `id` are the options', or empty.
   static Submission of(const std::string& stem, const std::optional<Metadata>& sidecar,
                        const std::string& name = {}, const std::string& id = {});
   // The first of its names that no other delivery has. Throws Error if there is none.
   const std::string& unshared_name() const;
-  void require_no_protection() const;  // throws Error if its package asks for some
+  // Throws Error if its package asks for more than encryption, and no option says what to do.
+  void require_no_output_protection() const;
   // Tells it from the command's other deliveries.
   const std::string& claim() const {
     return origin == store::IdOrigin::kGiven ? id : unshared_name();
@@ -32,7 +39,8 @@ struct Submission {
   store::MasterHash master = 0;
   TitleId asset{};  // for a new edition
   bool replace = false;
-  bool clear = false;
+  Protect protect = Protect::kIfItsPackageAsks;
+  Protection protection;        // that it would get
   std::optional<FilmKey> film;  // once that is settled, as a rename may come during the encoding
 
   // Of the command's other deliveries.

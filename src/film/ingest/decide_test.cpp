@@ -64,8 +64,23 @@ TEST_F(Decide, NoKindOfSidecarThatComesEarlyDescribesTheLastFilm) {
   }
 }
 
+TEST_F(Decide, AFirstSidecarWithAnotherTitleOpensANamedFilmToNobodyUnlessItIsConfirmed) {
+  for (const char* id : {"house/2", ""}) {
+    const Metadata bambi{.id = id, .name = "Bambi", .labels = {"kids"}};
+    state = {};
+    const store::Film before = ingest({"movie", 1}, {.name = "Brazil", .labels = {"adult"}}).film;
+    EXPECT_THAT(refusal({"movie", 1, bambi}, {.replace = true}), HasSubstr("--id \"Brazil\""));
+    const store::CatalogState refused = state;
+    EXPECT_EQ(ingest({"movie", 2, bambi}, {.replace = true}).kind, kAdd);
+    EXPECT_EQ(state.films.at(before.key), before);
+    state = refused;
+    ingest({"movie", 1, bambi}, {.id = "Brazil"});
+    EXPECT_THAT(ingest({"movie", 1, bambi}).film.labels(), ElementsAre("adult", "kids"));
+  }
+}
+
 TEST_F(Decide, AnEarlyFirstSidecarGivesItsMovieNothingThatWasSetByHandForAnother) {
-  const Metadata brazil{.id = "house/2", .name = "Brazil", .labels = {"adult"}};
+  const Metadata brazil{.id = "house/2", .name = "Brazil"};
   for (const Options& by_hand : {Options{.name = "Bambi"}, Options{.labels = {"kids"}}}) {
     state = {};
     ingest({"movie", 1}, by_hand);

@@ -147,6 +147,12 @@ bool GuideEntry::would_widen_window_of(const store::Film& film) const {
   return !is_within(after.window.value, film.window.value);
 }
 
+bool GuideEntry::would_add_label_to(const store::Film& film) const {
+  store::Film after = film;
+  deliver(after);
+  return !without(after.labels(), film.labels()).empty();
+}
+
 std::vector<std::string> GuideEntry::deliver(store::Film& film) const {
   std::vector<std::string> notes;
   if (sidecar_) deliver_sidecar(film, notes);

@@ -24,6 +24,7 @@ class GuideEntry {
   bool is_package_seen_by(const store::Film& film) const;
   bool replaces_label_option_of(const store::Film& film) const;
   bool would_widen_window_of(const store::Film& film) const;
+  bool would_add_label_to(const store::Film& film) const;
   // Whether it allows less than `titles describe` did, where an earlier release's record cannot
   // tell if that is news.
   bool may_narrow_description_of(const store::Film& film) const;

@@ -256,7 +256,7 @@ std::string zone_of_licences(const Destination& cluster) {
 std::optional<Outcome> ingest(const Request& request, const std::function<void(double)>& progress) {
   const Source source = probe(request.file);
   if (!request.destination) {
-    request.submission.require_no_protection();
+    request.submission.require_no_output_protection();
     Made made = make(request, request.limits, source, TitleId{1}, ScratchFile(), progress);
     made.title.name = request.submission.unshared_name();
     made.title.film_id = request.submission.claim();

@@ -18,6 +18,7 @@
 #include "operate/commands/commands.h"
 #include "operate/commands/destination.h"
 #include "operate/commands/ingest_choices.h"
+#include "operate/commands/key_options.h"
 #include "operate/commands/print_json.h"
 
 namespace kvod::commands {
@@ -139,6 +140,8 @@ void ingest_all(const IngestOptions& options, const cluster::Budgets& budgets,
   if (std::ranges::count(films, "", &ingest::Delivery::fault) > 1) {
     if (!options.batch.name.empty()) throw UsageError("--name needs a single file");
     if (!options.batch.id.empty()) throw UsageError("--id needs a single file");
+    // A licence for one film would open the others.
+    if (!options.batch.keys.cpix.empty()) throw UsageError("--cpix needs a single file");
   }
   ingest::Batch::Options for_all = options.batch;
   try {
@@ -204,6 +207,10 @@ void add_ingest(CLI::App& app) {
       [options](const std::string& text) { options->shift_places = parse_places(text); },
       "What a master of another length does to viewers' places: keep, or shift:SECONDS");
   command.add_flag("--clear", options->batch.clear, "Publish unprotected what asks for protection");
+  CLI::Option* protect =
+      command.add_flag("--protect", options->batch.protect, "Give it to apps only encrypted")
+          ->excludes("--clear");
+  for (CLI::Option* option : add_key_options(command, options->batch.keys)) option->needs(protect);
   command.add_flag("--disks-gone", options->disks_gone,
                    "The disks that servers are without will not come back");
   command

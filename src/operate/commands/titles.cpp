@@ -8,10 +8,12 @@
 #include "film/ingest/delivery/delivery.h"
 #include "film/ingest/guide.h"
 #include "film/media/asset_folder.h"
+#include "film/media/mp4/uuid.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/destination.h"
+#include "operate/commands/key_options.h"
 #include "operate/commands/print_json.h"
 #include "operate/upkeep/purge.h"
 #include "service/store/catalog/catalog.h"
@@ -21,6 +23,15 @@ namespace kvod::commands {
 namespace {
 
 using OrderedJson = nlohmann::ordered_json;
+
+OrderedJson describe_protection(const Title& title) {
+  if (!title.protection) return nullptr;
+  std::vector<std::string> ids;
+  for (const ContentKey& key : title.protection->keys) ids.push_back(media::mp4::uuid_text(key.id));
+  return {{"scheme", title.protection->scheme_name()},
+          {"key_ids", ids},
+          {"clearkey", title.protection->licensor == Protection::Licensor::kGatewayToo}};
+}
 
 double fps_of(const Title& title) {
   return static_cast<double>(title.timeline.rate_num) / title.timeline.rate_den;
@@ -132,6 +143,7 @@ void print_titles_json(const std::vector<Title>& titles, const CopyReports& repo
                     {"subtitles", describe_subtitles(title)},
                     {"captions", title.captions.names()},
                     {"labels", title.labels},
+                    {"protection", describe_protection(title)},
                     {"series", title.about.series},
                     {"season", title.about.season},
                     {"episode", title.about.episode},
@@ -184,6 +196,11 @@ Title set_labels(store::Catalog& catalog, const std::string& name,
                  const std::vector<std::string>& labels) {
   const std::vector<std::string> tidy = store::Catalog::tidy_labels(labels);
   return catalog.amend(name, [&](store::Film& film) { ingest::relabel(film, tidy); }).title();
+}
+
+Title set_protection(store::Catalog& catalog, const std::string& name,
+                     const std::optional<Protection>& protection) {
+  return catalog.amend(name, [&](store::Film& film) { film.protection.set(protection); }).title();
 }
 
 Title set_metadata(store::Catalog& catalog, const std::string& name,
@@ -244,6 +261,12 @@ void add_titles(CLI::App& app) {
   const CLI::Option* described = guide->add_option("name", "The title's name")->required();
   const CLI::Option* sidecar =
       guide->add_option("sidecar", "A TOML file, or an ADI package's XML")->required();
+  CLI::App* protect = command.add_subcommand("protect", "Give a title new content keys");
+  const CLI::Option* to_protect = protect->add_option("name", "The title's name")->required();
+  const auto keys = std::make_shared<ingest::KeyOrder>();
+  add_key_options(*protect, *keys);
+  CLI::App* unprotect = command.add_subcommand("unprotect", "Let apps have a title in the clear");
+  const CLI::Option* to_clear = unprotect->add_option("name", "The title's name")->required();
   CLI::App* copies =
       command.add_subcommand("copies", "Set the least number of servers that have a title");
   const CLI::Option* copied = copies->add_option("name", "The title's name")->required();
@@ -271,6 +294,10 @@ void add_titles(CLI::App& app) {
     } else if (*guide) {
       changed = {set_metadata(catalog, described->as<std::string>(), sidecar->as<std::string>(),
                               ingest::zone_of_licences(connect_to(cluster)))};
+    } else if (*protect) {
+      changed = {set_protection(catalog, to_protect->as<std::string>(), keys->fulfil())};
+    } else if (*unprotect) {
+      changed = {set_protection(catalog, to_clear->as<std::string>(), std::nullopt)};
     } else if (*copies) {
       changed = {set_copies(cluster, copied->as<std::string>(), count->as<std::size_t>())};
     } else if (*purge) {

@@ -1,24 +1,26 @@
 #include "client/gateway/hls/cache.h"
 
+#include "client/gateway/hls/cmaf.h"
+#include "client/gateway/hls/playlist.h"
+
 namespace kvod::gateway::hls {
 
-Cache::Ref Cache::put(const Title& title, BlockIndex block, ByteView plaintext) {
-  if (Ref known = reuse(title.id, block)) return known;
-  std::optional<Package> made = Package::of(title, block, plaintext, encoding_of(title.id));
-  if (!made) return nullptr;
-  const Name name{title.id, block};
-  Ref package(new Package(std::move(*made)), [this, name](const Package* unused) {
-    forget(name, unused);
-    delete unused;
+template <typename Label>
+Cache::Ref Cache::keep(Shelf<Label>& shelf, const Label& name, Package made) {
+  Ref package(new Package(std::move(made)), [this, &shelf, name](const Package* unused) {
+    const std::unique_ptr<const Package> owner(unused);
+    const std::scoped_lock lock(mutex_);
+    counters_.bytes -= unused->bytes();
+    const auto found = shelf.find(name);
+    if (found != shelf.end() && found->second.expired()) shelf.erase(found);
   });
 
-  std::vector<Ref> aged;  // they are released after the lock, which `forget` takes
+  std::vector<Ref> aged;  // they are released after the lock, which their deleter takes
   const std::scoped_lock lock(mutex_);
   ++counters_.packaged;
   counters_.bytes += package->bytes();
-  if (Ref rival = packages_[name].lock()) return rival;
-  packages_[name] = package;
-  encodings_[title.id] = package->encoding;
+  if (Ref rival = shelf[name].lock()) return rival;
+  shelf[name] = package;
   newest_bytes_ += newest_.emplace_back(package)->bytes();
   for (; newest_bytes_ > most_newest_bytes_; newest_.pop_front()) {
     newest_bytes_ -= aged.emplace_back(std::move(newest_.front()))->bytes();
@@ -26,10 +28,37 @@ Cache::Ref Cache::put(const Title& title, BlockIndex block, ByteView plaintext) 
   return package;
 }
 
-Cache::Ref Cache::find(TitleId title, BlockIndex block) const {
+template <typename Label>
+Cache::Ref Cache::find(const Shelf<Label>& shelf, const Label& name) const {
   const std::scoped_lock lock(mutex_);
-  const auto found = packages_.find({title, block});
-  return found == packages_.end() ? nullptr : found->second.lock();
+  const auto found = shelf.find(name);
+  return found == shelf.end() ? nullptr : found->second.lock();
+}
+
+Cache::Ref Cache::put(const Title& title, BlockIndex block, ByteView plaintext) {
+  if (Ref known = reuse(title.id, block)) return known;
+  std::optional<Package> made = Package::of(title, block, plaintext, encoding_of(title.id));
+  if (!made) return nullptr;
+  {
+    const std::scoped_lock lock(mutex_);
+    encodings_[title.id] = made->encoding;
+  }
+  return keep(packages_, Name{title.id, block}, std::move(*made));
+}
+
+Cache::Ref Cache::find(TitleId title, BlockIndex block) const {
+  return find(packages_, Name{title, block});
+}
+
+Cache::Ref Cache::in_mp4(const Title& title, BlockIndex block, const Ref& package, Part part) {
+  const auto make = [&] {
+    return part == Part::kKeyFrame ? cmaf::key_frame(title, block, *package)
+                                   : cmaf::fragments(title, block, *package, encoding_of(title.id));
+  };
+  if (package != find(title.id, block)) return std::make_shared<Package>(make());
+  const Mp4Name name{title.id, block, part, Form::mp4_of(title).checksum};
+  if (Ref known = find(in_mp4_, name)) return known;
+  return keep(in_mp4_, name, make());
 }
 
 Cache::Ref Cache::reuse(TitleId title, BlockIndex block) {
@@ -44,13 +73,6 @@ std::optional<BlockIndex> Cache::next_held(TitleId title, BlockIndex from) const
   const auto next = packages_.lower_bound({title, from});
   if (next == packages_.end() || next->first.first != title) return std::nullopt;
   return next->first.second;
-}
-
-void Cache::forget(Name name, const Package* package) {
-  const std::scoped_lock lock(mutex_);
-  counters_.bytes -= package->bytes();
-  const auto found = packages_.find(name);
-  if (found != packages_.end() && found->second.expired()) packages_.erase(found);
 }
 
 Cache::Ref Cache::slate(const Title& title, BlockIndex block, Joins joins) const {

@@ -34,17 +34,29 @@ class Cache {
   // What stands in for a block that one viewer could not get. It is not kept.
   Ref slate(const Title& title, BlockIndex block, Joins joins) const;
 
+  // That package or slate in MP4: all of it, or its key frame. It is kept while it is among the
+  // newest, unless it is of a slate. Throws Error if the film is damaged.
+  enum class Part : std::uint8_t { kWhole, kKeyFrame };
+  Ref in_mp4(const Title& title, BlockIndex block, const Ref& package, Part part);
+
+  Encoding encoding_of(TitleId title) const;
   Counters counters() const;
 
  private:
   using Name = std::pair<TitleId, BlockIndex>;
+  using Mp4Name = std::tuple<TitleId, BlockIndex, Part, std::uint32_t>;  // with Form::checksum
+  template <typename Label>
+  using Shelf = absl::btree_map<Label, std::weak_ptr<const Package>>;
 
-  Encoding encoding_of(TitleId title) const;
-  void forget(Name name, const Package* package);
+  template <typename Label>
+  Ref keep(Shelf<Label>& shelf, const Label& name, Package made);
+  template <typename Label>
+  Ref find(const Shelf<Label>& shelf, const Label& name) const;
 
   const std::size_t most_newest_bytes_;
   mutable std::mutex mutex_;
-  absl::btree_map<Name, std::weak_ptr<const Package>> packages_;
+  Shelf<Name> packages_;
+  Shelf<Mp4Name> in_mp4_;
   std::map<TitleId, Encoding> encodings_;
   std::deque<Ref> newest_;
   std::size_t newest_bytes_ = 0;

@@ -18,12 +18,14 @@ struct Answer {
   std::vector<ByteView> film;
   std::vector<Cache::Ref> packages;     // which `film` points into
   std::optional<TitleId> subtitles_of;  // the player may have the track that it asked for
+  std::optional<Protection> licence;    // the player may have these keys
 };
 
 // A viewing's folder is PASS[~RESUMED[~CUT]]. RESUMED is `Request::resumed_at`, or empty. CUT is
 // the film that its playlists leave out, in milliseconds, which report.js adds to the player's
 // clock.
 inline constexpr char kFolderMark = '~';
+inline constexpr std::string_view kLicencePath = "/licence/clearkey";
 
 struct Request {
   using Reply = std::function<void(Answer)>;
@@ -37,6 +39,7 @@ struct Request {
   bool in_folder = false;                // by its URL
   std::optional<FrameIndex> resumed_at;  // the same: the saved place when the viewing began
   bool head_only = false;                // so the player is given no film
+  std::string site;                      // the gateway's URL, as a manifest's player knows it
   std::weak_ptr<Reply> reply;            // it expires if the player hangs up
 };
 

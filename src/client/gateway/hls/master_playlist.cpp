@@ -1,5 +1,4 @@
 // The playlist that names a title's variants, audio tracks and subtitles.
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <fmt/core.h>
 #include <unicode/locid.h>
@@ -7,7 +6,8 @@
 #include <algorithm>
 #include <set>
 
-#include "client/gateway/hls/playlist.h"
+#include "client/gateway/hls/cmaf.h"
+#include "client/gateway/hls/track_traits.h"
 
 namespace kvod::gateway::hls {
 namespace {
@@ -17,11 +17,6 @@ std::string size_and_range_of(const VideoTraits& video) {
   if (video.width > 0) attributes = fmt::format(",RESOLUTION={}x{}", video.width, video.height);
   if (video.range == DynamicRange::kSdr) return attributes;
   return fmt::format("{},VIDEO-RANGE={}", attributes, range_name(video.range));
-}
-
-const char* name_of(AudioCodec codec) {
-  if (codec == AudioCodec::kAac) return "mp4a.40.2";
-  return codec == AudioCodec::kAc3 ? "ac-3" : "ec-3";
 }
 
 // A player takes a track with AUTOSELECT unasked, by its language and characteristics (RFC 8216,
@@ -46,12 +41,9 @@ class Namer {
  public:
   explicit Namer(std::string noun) : noun_(std::move(noun)) {}
 
-  std::string next(std::string code, std::string_view remark) {
-    // A film's own text must not break out of the quotes.
-    std::erase_if(code, [](char letter) { return !absl::ascii_isalpha(letter); });
-    // Tracks have ISO 639-2 codes, such as "fre", where HLS wants the shortest, "fr".
-    const icu::Locale locale = icu::Locale::createCanonical(code.c_str());
-    const std::string language = code == "und" ? "" : locale.getLanguage();
+  std::string next(const std::string& code, std::string_view remark) {
+    const std::string language = short_language(code);
+    const icu::Locale locale(language.c_str());
     const std::size_t number = given_.size() + 1;
     std::string name;
     icu::UnicodeString own_name;
@@ -72,32 +64,18 @@ class Namer {
   std::set<std::string> given_;
 };
 
-// No segment is faster. It is never under one stream, since hls.js buffers a number of bytes at
-// the rate that it is told, and the more film it holds, the less is known of its place.
-double peak_streams(const Title& title) {
-  const Seconds segment = Segments(title.timeline).usual_length();
-  const double borrowed = title.rate_kbps > 0 ? Title::kMostBorrowed / segment : 0;
-  return std::max(1.0, to_streams(title.rate) * (1 + borrowed));
-}
-
 class MasterPlaylist {
  public:
-  MasterPlaylist(const Title& title, double kbps, std::string_view folder, Start start)
-      : title_(title),
-        bandwidth_(1000 * kbps * peak_streams(title)),
-        folder_(folder),
-        start_(start) {}
+  MasterPlaylist(const Title& title, double kbps, std::string_view folder, Start start, Form form)
+      : title_(title), kbps_(kbps), folder_(folder), start_(start), form_(form) {}
 
   std::string text() const {
     std::string text = "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-INDEPENDENT-SEGMENTS\n" + start_.tag();
     text += fmt::format("#EXT-X-CONTENT-STEERING:SERVER-URI=\"{}/{}\"\n", folder_, kSteeringName);
     text += subtitles() + captions() + variant(Sound::kAac);
     if (title_.audio_streams() > title_.audio_tracks.size()) text += variant(Sound::kOriginal);
-    // A key frame can be most of its block.
-    const Timeline& timeline = title_.timeline;
-    const double key_share = timeline.block_length() / Segments(timeline).usual_length();
     return text + fmt::format("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\"{},{}\n",
-                              bandwidth_ * key_share, codec_string(title_.video),
+                              1000 * peak_kbps(title_, kbps_, kKeyFrames), codec_string(title_.video),
                               size_and_range_of(title_.video),
                               uri_attribute({Resource::Kind::kPlaylist, kKeyFrames}));
   }
@@ -106,7 +84,8 @@ class MasterPlaylist {
   // A title with Dolby sound has a variant of each kind, and a player takes one that it decodes.
   enum class Sound : std::uint8_t { kAac, kOriginal };
 
-  std::string uri(const Resource& playlist) const {
+  std::string uri(Resource playlist) const {
+    playlist.form = form_;
     return fmt::format("{}/{}?start={:.3f}{}", folder_, playlist.file_name(), start_.position,
                        start_.trim ? "&trim=1" : "");
   }
@@ -123,7 +102,8 @@ class MasterPlaylist {
       AudioTraits traits = title_.audio(track);
       const std::size_t stream = sound == Sound::kAac ? title_.aac_stream(track) : track;
       if (stream != track) traits = {AudioCodec::kAac, 2, traits.role};
-      const Rendition rendition = rendition_of_audio(title_, stream);
+      const Rendition rendition =
+          form_.is_mp4() ? cmaf::rendition_of_audio(stream) : rendition_of_audio(title_, stream);
       codecs.insert(name_of(traits.codec));
       const std::string remark =
           traits.role == AudioRole::kMain ? "" : fmt::format(" ({})", role_name(traits.role));
@@ -138,12 +118,12 @@ class MasterPlaylist {
       }
       members += '\n';
     }
-    const bool has_choice = title_.audio_streams() > 1;
+    const bool has_group = title_.audio_streams() > (form_.is_mp4() ? 0 : 1);
     return fmt::format(
         "{}#EXT-X-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\",FRAME-RATE={:.3f}{}{}{}{}\n{}\n",
-        has_choice ? members : "", bandwidth_, absl::StrJoin(codecs, ","),
+        has_group ? members : "", 1000 * peak_kbps(title_, kbps_, kMainRendition), absl::StrJoin(codecs, ","),
         1 / title_.timeline.time_of(1), size_and_range_of(title_.video),
-        has_choice ? fmt::format(",AUDIO=\"{}\"", group) : "",
+        has_group ? fmt::format(",AUDIO=\"{}\"", group) : "",
         subtitles().empty() ? "" : ",SUBTITLES=\"text\"",
         captions().empty() ? "" : ",CLOSED-CAPTIONS=\"cc\"",
         uri({Resource::Kind::kPlaylist, kMainRendition}));
@@ -185,15 +165,18 @@ class MasterPlaylist {
   }
 
   const Title& title_;
-  double bandwidth_;
+  double kbps_;
   std::string_view folder_;
   Start start_;
+  Form form_;
 };
 
 }  // namespace
 
-std::string master_playlist(const Title& title, double kbps, std::string_view folder, Start start) {
-  return MasterPlaylist(title, kbps, folder, start).text();
+std::string master_playlist(const Title& title, double kbps, std::string_view folder, Start start,
+                            Form form) {
+  return MasterPlaylist(title, kbps, folder, start, form.is_mp4() ? Form::mp4_of(title) : form)
+      .text();
 }
 
 }  // namespace kvod::gateway::hls

@@ -2,10 +2,12 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/crc.hpp>
 
+#include "client/gateway/hls/cmaf.h"
 #include "film/media/ts/muxer.h"
 #include "film/media/webvtt.h"
 
@@ -15,6 +17,7 @@ namespace {
 constexpr Seconds kShortestSegment = 0.9;
 constexpr const char* kKeyFramesName = "key";
 constexpr std::string_view kSubtitlesName = "text";
+constexpr std::string_view kMp4Name = "cmaf";
 constexpr SegmentIndex kSegmentsOfSubtitles = 4;
 
 std::optional<std::int32_t> parse_index(const std::string& text) {
@@ -26,11 +29,13 @@ std::string name_of(Rendition rendition) {
   return rendition == kKeyFrames ? kKeyFramesName : std::to_string(rendition);
 }
 
-std::string head_of_playlist(Seconds longest_segment, SegmentIndex first, bool grows = false) {
+std::string head_of_playlist(Form form, Seconds longest_segment, SegmentIndex first,
+                             bool grows = false) {
   return fmt::format(
-      "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-PLAYLIST-TYPE:{}\n#EXT-X-TARGETDURATION:{:.0f}\n"
+      "#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-PLAYLIST-TYPE:{}\n#EXT-X-TARGETDURATION:{:.0f}\n"
       "#EXT-X-MEDIA-SEQUENCE:{}\n",
-      grows ? "EVENT" : "VOD", std::max(1.0, std::ceil(longest_segment - 0.4)), first);
+      form.is_mp4() ? 6 : 4, grows ? "EVENT" : "VOD",
+      std::max(1.0, std::ceil(longest_segment - 0.4)), first);
 }
 
 // Each file spans `span` of the picture's segments, from the first one on.
@@ -43,6 +48,54 @@ std::string list_segments(const Segments& segments, Resource first, SegmentIndex
                    file.file_name());
   }
   return until < segments.count() ? text : text + "#EXT-X-ENDLIST\n";
+}
+
+const char* segment_extension(Form form) { return form.is_mp4() ? "m4s" : "ts"; }
+
+std::optional<Resource> parse_in_form(std::string_view file_name, Form form) {
+  using Kind = Resource::Kind;
+  const std::vector<std::string> parts =
+      absl::StrSplit(std::string(file_name), absl::ByAnyChar("-."));
+  if (parts.size() > 1 && parts[0].starts_with(kSubtitlesName)) {
+    const auto track = parse_index(parts[0].substr(kSubtitlesName.size()));
+    if (!track || parts.size() > 3) return std::nullopt;
+    if (parts.size() == 2 && parts[1] == "m3u8")
+      return {{Kind::kSubtitlePlaylist, *track, 0, form}};
+    const auto first = parts.size() == 2 ? kWholeTrack : parse_index(parts[1]);
+    if (!first || parts.back() != "vtt") return std::nullopt;
+    return {{Kind::kSubtitles, *track, *first, form}};
+  }
+  const auto rendition = parts[0] == kKeyFramesName ? kKeyFrames : parse_index(parts[0]);
+  if (!rendition) return std::nullopt;
+  if (parts.size() == 2) {
+    if (parts[1] == "m3u8") return {{Kind::kPlaylist, *rendition, 0, form}};
+    if (form.is_mp4() && parts[1] == "mp4") return {{Kind::kHeader, *rendition, 0, form}};
+    if (form.is_mp4() && parts[1] == "key") return {{Kind::kKey, *rendition, 0, form}};
+  }
+  if (parts.size() != 3 || parts[2] != segment_extension(form)) return std::nullopt;
+  const auto segment = parse_index(parts[1]);
+  if (!segment) return std::nullopt;
+  return {{Kind::kSegment, *rendition, *segment, form}};
+}
+
+// The tags that lead a player to a rendition's header and keys.
+std::string mp4_tags(const Title& title, Rendition rendition, Form form) {
+  const auto name = [&](Resource::Kind kind) {
+    return Resource{kind, rendition, 0, form}.file_name();
+  };
+  std::string tags;
+  if (const std::optional<Protection>& protection = title.protection) {
+    const ContentKey& key = cmaf::key_of(*protection, rendition);
+    for (const DrmSystem& system : key.systems) {
+      if (!system.hls_key.empty()) tags += fmt::format("#EXT-X-KEY:{}\n", system.hls_key);
+    }
+    if (protection->licensor == Protection::Licensor::kGatewayToo) {
+      tags += fmt::format("#EXT-X-KEY:METHOD=SAMPLE-AES{},URI=\"{}\",KEYFORMAT=\"identity\"\n",
+                          protection->scheme == Protection::Scheme::kCenc ? "-CTR" : "",
+                          name(Resource::Kind::kKey));
+    }
+  }
+  return fmt::format("{}#EXT-X-MAP:URI=\"{}\"\n", tags, name(Resource::Kind::kHeader));
 }
 
 }  // namespace
@@ -65,48 +118,59 @@ Seconds Segments::start_of(SegmentIndex segment) const {
   return std::min(timeline_.start_of(first_block(segment)), timeline_.length());
 }
 
-std::optional<Resource> Resource::parse(std::string_view file_name) {
-  if (file_name == "index.m3u8") return Resource{};
-  const std::vector<std::string> parts =
-      absl::StrSplit(std::string(file_name), absl::ByAnyChar("-."));
-  if (parts.size() > 1 && parts[0].starts_with(kSubtitlesName)) {
-    const auto track = parse_index(parts[0].substr(kSubtitlesName.size()));
-    if (!track || parts.size() > 3) return std::nullopt;
-    if (parts.size() == 2 && parts[1] == "m3u8") return Resource{Kind::kSubtitlePlaylist, *track};
-    const auto first = parts.size() == 2 ? kWholeTrack : parse_index(parts[1]);
-    if (!first || parts.back() != "vtt") return std::nullopt;
-    return Resource{Kind::kSubtitles, *track, *first};
+Form Form::mp4_of(const Title& title) {
+  if (!title.protection) return {Container::kMp4};
+  boost::crc_32_type crc;
+  crc.process_byte(raw(title.protection->scheme));
+  for (const ContentKey& key : title.protection->keys) {
+    crc.process_bytes(key.id.data(), key.id.size());
+    crc.process_bytes(key.constant_iv.data(), key.constant_iv.size());
   }
-  const auto rendition = parts[0] == kKeyFramesName ? kKeyFrames : parse_index(parts[0]);
-  if (!rendition) return std::nullopt;
-  if (parts.size() == 2 && parts[1] == "m3u8") return Resource{Kind::kPlaylist, *rendition};
-  const auto segment = parts.size() == 3 && parts[2] == "ts" ? parse_index(parts[1]) : std::nullopt;
-  return segment ? std::optional(Resource{Kind::kSegment, *rendition, *segment}) : std::nullopt;
+  return {Container::kMp4, crc.checksum() | 1};
+}
+
+std::optional<Resource> Resource::parse(std::string_view file_name) {
+  Form form{Form::Container::kMp4};
+  if (file_name == "index.m3u8") return Resource{};
+  if (file_name == "cmaf.m3u8") return Resource{.form = form};
+  if (file_name == "manifest.mpd") return Resource{.kind = Kind::kManifest, .form = form};
+  if (!file_name.starts_with(kMp4Name)) return parse_in_form(file_name, {});
+  const auto [checksum, rest] = std::pair<std::string, std::string>(
+      absl::StrSplit(std::string(file_name.substr(kMp4Name.size())), absl::MaxSplits('_', 1)));
+  return absl::SimpleAtoi(checksum, &form.checksum) ? parse_in_form(rest, form) : std::nullopt;
 }
 
 std::string Resource::file_name() const {
+  const std::string prefix = form.is_mp4() ? fmt::format("{}{}_", kMp4Name, form.checksum) : "";
+  const std::string film = prefix + name_of(rendition);
+  const std::string text = fmt::format("{}{}{}", prefix, kSubtitlesName, rendition);
   switch (kind) {
     case Kind::kPlaylist:
-      return name_of(rendition) + ".m3u8";
+      return film + ".m3u8";
     case Kind::kSegment:
-      return fmt::format("{}-{}.ts", name_of(rendition), segment);
+      return fmt::format("{}-{}.{}", film, segment, segment_extension(form));
+    case Kind::kHeader:
+      return film + ".mp4";
+    case Kind::kKey:
+      return film + ".key";
     case Kind::kSubtitlePlaylist:
-      return fmt::format("{}{}.m3u8", kSubtitlesName, rendition);
+      return text + ".m3u8";
     case Kind::kSubtitles:
-      return segment == kWholeTrack
-                 ? fmt::format("{}{}.vtt", kSubtitlesName, rendition)
-                 : fmt::format("{}{}-{}.vtt", kSubtitlesName, rendition, segment);
+      return segment == kWholeTrack ? text + ".vtt" : fmt::format("{}-{}.vtt", text, segment);
+    case Kind::kManifest:
+      return "manifest.mpd";
     default:
-      return "index.m3u8";
+      return form.is_mp4() ? "cmaf.m3u8" : "index.m3u8";
   }
 }
 
 bool Resource::exists_in(const Title& title) const {
+  if (segment >= Segments(title.timeline).count()) return false;
   if (kind == Kind::kSubtitlePlaylist || kind == Kind::kSubtitles) {
-    return rendition < std::ssize(title.subtitles) && segment < Segments(title.timeline).count();
+    return rendition < std::ssize(title.subtitles);
   }
-  return (rendition <= kMainRendition || std::cmp_less(rendition, title.audio_streams())) &&
-         segment < Segments(title.timeline).count();
+  return rendition <= kMainRendition ||
+         std::cmp_less(rendition, title.audio_streams() + (form.is_mp4() ? 1 : 0));
 }
 
 std::string Start::tag() const {
@@ -114,35 +178,38 @@ std::string Start::tag() const {
   return fmt::format("#EXT-X-START:TIME-OFFSET={:.3f},PRECISE=YES\n", trim ? 0 : position);
 }
 
-std::string media_playlist(const Title& title, Rendition rendition, Start start) {
+std::string media_playlist(const Title& title, Rendition rendition, Start start, Form form) {
   const Segments segments(title.timeline);
   const SegmentIndex first = start.trim ? segments.at(start.position) : 0;
-  std::string text = head_of_playlist(segments.usual_length(), first, start.recorded.has_value());
+  std::string text =
+      head_of_playlist(form, segments.usual_length(), first, start.recorded.has_value());
   if (rendition == kKeyFrames) text += "#EXT-X-I-FRAMES-ONLY\n";
+  if (form.is_mp4()) text += mp4_tags(title, rendition, form);
   return text + start.tag() +
-         list_segments(segments, {Resource::Kind::kSegment, rendition, first}, 1,
+         list_segments(segments, {Resource::Kind::kSegment, rendition, first, form}, 1,
                        start.recorded.value_or(segments.count()));
 }
 
-std::string subtitle_playlist(const Title& title, Rendition track, Start start) {
+std::string subtitle_playlist(const Title& title, Rendition track, Start start, Form form) {
   const Segments segments(title.timeline);
   const SegmentIndex first = start.trim ? segments.at(start.position) : 0;
-  return head_of_playlist(kSegmentsOfSubtitles * segments.usual_length(), first) + start.tag() +
-         list_segments(segments, {Resource::Kind::kSubtitles, track, first}, kSegmentsOfSubtitles,
-                       segments.count());
+  return head_of_playlist(form, kSegmentsOfSubtitles * segments.usual_length(), first) +
+         start.tag() +
+         list_segments(segments, {Resource::Kind::kSubtitles, track, first, form},
+                       kSegmentsOfSubtitles, segments.count());
 }
 
 // RFC 8216, 3.5: the header ties the cues' times to the picture's timestamps, and a cue is whole in
 // every segment that it reaches into.
-std::string subtitle_segment(std::string_view webvtt, const Timeline& timeline,
-                             SegmentIndex first) {
+std::string subtitle_segment(std::string_view webvtt, const Timeline& timeline, SegmentIndex first,
+                             Form form) {
   const Segments segments(timeline);
   const bool whole = first == kWholeTrack;
-  return fmt::format(
-      "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:{},LOCAL:00:00:00.000\n{}", media::ts::Muxer::kDelay,
-      media::cues_between(
-          webvtt, whole ? 0 : segments.start_of(first),
-          segments.start_of(whole ? segments.count() : first + kSegmentsOfSubtitles)));
+  return fmt::format("WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:{},LOCAL:00:00:00.000\n{}",
+                     form.is_mp4() ? 0 : media::ts::Muxer::kDelay,
+                     media::cues_between(webvtt, whole ? 0 : segments.start_of(first),
+                                         segments.start_of(whole ? segments.count()
+                                                                 : first + kSegmentsOfSubtitles)));
 }
 
 }  // namespace kvod::gateway::hls

@@ -33,17 +33,42 @@ class Segments {
   BlockIndex blocks_each_;
 };
 
+// How a resource's film is wrapped.
+struct Form {
+  enum class Container : std::uint8_t { kTransportStream, kMp4 };
+
+  static Form mp4_of(const Title& title);
+  bool is_mp4() const { return container == Container::kMp4; }
+  bool operator==(const Form&) const = default;
+
+  Container container = Container::kTransportStream;
+  // Of the title's protection, or 0. Under the old names, new keys would give a player noise.
+  std::uint32_t checksum = 0;
+};
+
 struct Resource {
-  enum class Kind : std::uint8_t { kMaster, kPlaylist, kSegment, kSubtitlePlaylist, kSubtitles };
+  enum class Kind : std::uint8_t {
+    kMaster,
+    kPlaylist,
+    kSegment,
+    kSubtitlePlaylist,
+    kSubtitles,
+    kManifest,  // this and the rest are only for MP4
+    kHeader,
+    kKey,      // that of its rendition
+    kLicence,  // all keys; it is no file
+  };
 
   Kind kind = Kind::kMaster;
   Rendition rendition = kMainRendition;  // or the track of subtitles
   SegmentIndex segment = 0;              // of subtitles, the first that they span, or kWholeTrack
+  Form form;
 
   // From "index.m3u8", "0.m3u8", "key.m3u8", "0-17.ts", "text0.m3u8", "text0-16.vtt", "text0.vtt"
-  // and the like.
+  // and the like. For MP4: "cmaf.m3u8", "manifest.mpd", "cmaf0_1.mp4", "cmaf0_1-17.m4s".
   static std::optional<Resource> parse(std::string_view file_name);
   std::string file_name() const;
+  bool begins_viewing() const { return kind == Kind::kMaster || kind == Kind::kManifest; }
   bool exists_in(const Title& title) const;
   bool operator==(const Resource&) const = default;
 };
@@ -65,12 +90,14 @@ inline constexpr std::string_view kSteeringManifest =
     R"({"VERSION":1,"TTL":4,"PATHWAY-PRIORITY":["."]})";
 
 // `folder` leads from the master playlist to the viewing's other resources.
-std::string master_playlist(const Title& title, double kbps, std::string_view folder, Start start);
-std::string media_playlist(const Title& title, Rendition rendition, Start start);
+std::string master_playlist(const Title& title, double kbps, std::string_view folder, Start start,
+                            Form form = {});
+std::string media_playlist(const Title& title, Rendition rendition, Start start, Form form = {});
 // A segment of subtitles spans four of the picture's. Given one as long as the film, VLC shows
 // nothing for as long as the part that it was told to skip.
-std::string subtitle_playlist(const Title& title, Rendition track, Start start);
+std::string subtitle_playlist(const Title& title, Rendition track, Start start, Form form = {});
 // The cues of a whole track that show in that segment.
-std::string subtitle_segment(std::string_view webvtt, const Timeline& timeline, SegmentIndex first);
+std::string subtitle_segment(std::string_view webvtt, const Timeline& timeline, SegmentIndex first,
+                             Form form = {});
 
 }  // namespace kvod::gateway::hls

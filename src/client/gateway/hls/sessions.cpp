@@ -42,7 +42,7 @@ class Sessions::Session final : public settop::Screen,
   void ask(Request request, const std::shared_ptr<Channel>& channel) {
     asio::post(strand_, [self = shared_from_this(), request = std::move(request), channel] {
       self->attach(channel);
-      if (!self->tuner_.is_plugged()) self->plug_in();
+      if (!self->tuner_.is_plugged()) self->plug_in(request.resource.form);
       self->viewing_.ask(io::Loop::now(), request);
       self->follow_admission();
       if (!std::exchange(self->ticking_, true)) self->keep_ticking();
@@ -61,7 +61,7 @@ class Sessions::Session final : public settop::Screen,
     if (order_.pass.grant.empty()) {
       order_.pass.grant = session_.grant();
       const std::scoped_lock lock(all_.mutex_);
-      all_.sessions_[order_.pass.grant] = weak_from_this();
+      all_.sessions_[name_of(order_.pass)] = weak_from_this();
     }
     viewing_.tune(library_.complete(title), order_.pass.to_string());
   }
@@ -106,13 +106,14 @@ class Sessions::Session final : public settop::Screen,
     std::weak_ptr<Session> session_;
   };
 
-  void plug_in() {
+  void plug_in(Form form) {
     const auto granted = auth::Grant::read(order_.pass.grant);
     const auto title = granted ? library_.find(granted->title) : library_.find(order_.title);
     if (title) viewing_.expect(title->timeline);
     tuner_.plug({.token = order_.pass.token,
                  .owner_names_place = true,
                  .waits_at_end = true,
+                 .passes_film_on_clear = !form.is_mp4(),
                  .block_store = std::make_shared<Store>(*this)},
                 std::shared_ptr<Screen>(shared_from_this(), &session_), strand_);
   }
@@ -167,7 +168,7 @@ class Sessions::Session final : public settop::Screen,
   bool leave() {
     const std::scoped_lock lock(all_.mutex_);
     if (weak_from_this().use_count() > 1) return false;
-    all_.sessions_.erase(order_.pass.grant);
+    all_.sessions_.erase(name_of(order_.pass));
     session_.suspend();
     set_admitted(false);
     return true;
@@ -189,19 +190,29 @@ class Sessions::Session final : public settop::Screen,
 
 bool Sessions::hear(const Pass& pass, const PageReport& report) {
   const std::scoped_lock lock(mutex_);
-  const auto found = sessions_.find(pass.grant);
+  const auto found = sessions_.find(name_of(pass));
   const auto session = found == sessions_.end() ? nullptr : found->second.lock();
   return session && session->hear(report);
+}
+
+std::vector<Pass> Sessions::passes_of(const auth::Token& token) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Pass> passes;
+  for (auto each = sessions_.lower_bound(name_of({token}));
+       each != sessions_.end() && each->first.first == token.claim.screen_id(); ++each) {
+    passes.push_back({token, each->first.second});
+  }
+  return passes;
 }
 
 void Sessions::ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,
                    const Services& services) {
   std::unique_lock lock(mutex_);
-  const auto found = sessions_.find(order.pass.grant);
+  const auto found = sessions_.find(name_of(order.pass));
   std::shared_ptr<Session> session = found == sessions_.end() ? nullptr : found->second.lock();
   if (!session) {
     session = std::make_shared<Session>(*this, order, services);
-    if (!order.pass.grant.empty()) sessions_[order.pass.grant] = session;
+    if (!order.pass.grant.empty()) sessions_[name_of(order.pass)] = session;
   }
   lock.unlock();
   session->ask(std::move(request), channel);

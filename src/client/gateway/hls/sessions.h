@@ -30,19 +30,23 @@ class Sessions {
   explicit Sessions(Cache& cache) : cache_(cache) {}
 
   const Cache& cache() const { return cache_; }
-  bool hear(const Pass& pass,
-            const PageReport&
-                report);  // false if it has no session here now  // if that viewing is under way
+  // False if that viewing is not under way here.
+  bool hear(const Pass& pass, const PageReport& report);
+  // Of the viewings that the token's screen has here.
+  std::vector<Pass> passes_of(const auth::Token& token) const;
   // Begins the viewing if it is not under way. The token must have been checked.
   void ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,
            const Services& services);
 
  private:
   class Session;
+  using Name = std::pair<ScreenId, std::string>;  // with the grant in its URLs
+
+  static Name name_of(const Pass& pass) { return {pass.token.claim.screen_id(), pass.grant}; }
 
   Cache& cache_;
   mutable std::mutex mutex_;
-  std::map<std::string, std::weak_ptr<Session>> sessions_;  // by the grant in their URLs
+  std::map<Name, std::weak_ptr<Session>> sessions_;
 };
 
 }  // namespace kvod::gateway::hls

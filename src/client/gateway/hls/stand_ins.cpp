@@ -13,12 +13,6 @@ FrameIndex frame_after(const Timeline& timeline, BlockIndex block) {
   return std::min(timeline.first_frame(block + 1), timeline.extent.end);
 }
 
-ts::SoundFormat format_of(const Title& title, std::size_t stream, const Encoding& encoding) {
-  if (encoding.sounds.contains(stream)) return encoding.sounds.at(stream);
-  const AudioTraits traits = ts::audio_streams_of(title).at(stream).traits;
-  return {.channels = traits.channels > 0 ? traits.channels : 2, .codec = traits.codec};
-}
-
 // What a muxer has written of one unit may begin with its tables.
 ts::Pid last_pid(ByteView packets) { return ts::pid_of(packets.last(ts::kPacketBytes)); }
 
@@ -33,6 +27,12 @@ std::size_t renumber(std::span<std::uint8_t> packets, std::size_t first) {
 }
 
 }  // namespace
+
+ts::SoundFormat format_of(const Title& title, std::size_t stream, const Encoding& encoding) {
+  if (encoding.sounds.contains(stream)) return encoding.sounds.at(stream);
+  const AudioTraits traits = ts::audio_streams_of(title).at(stream).traits;
+  return {.channels = traits.channels > 0 ? traits.channels : 2, .codec = traits.codec};
+}
 
 std::optional<playout::PictureShape> shape_of_block(ByteView plaintext, VideoCodec codec) try {
   const std::vector<ts::Frame> frames = ts::unwrap_block(plaintext);

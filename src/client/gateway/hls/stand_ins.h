@@ -22,6 +22,9 @@ struct Joins {
   std::optional<std::uint8_t> after;
 };
 
+// A guess, until a block has shown it.
+media::ts::SoundFormat format_of(const Title& title, std::size_t stream, const Encoding& encoding);
+
 // Empty if the block is damaged.
 std::optional<playout::PictureShape> shape_of_block(ByteView plaintext, VideoCodec codec);
 

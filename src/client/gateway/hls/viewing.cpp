@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/core/error.h"
+#include "client/gateway/hls/cmaf.h"
+#include "client/gateway/hls/manifest.h"
 
 namespace kvod::gateway::hls {
 namespace {
@@ -100,7 +102,12 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
     title_.timeline.extent.end = notice.live->end;
     live_edge_ = Phase::passing(title_.timeline.time_of(notice.live->edge), now);
   }
-  if (notice.kind == kAdmitted) {
+  if (notice.kind == kAdmitted && title_.protection && title_.protection->keys.empty()) {
+    session_.suspend();
+    parting_ = Parting::kSaidGoodbye;  // so the next request begins a viewing that looks again
+    refuse_all(last_word_.emplace(
+        Answer{Outcome::kUnavailable, "the gateway has yet to read this film's keys"}));
+  } else if (notice.kind == kAdmitted) {
     admit(now, notice.frame);
   } else if (notice.kind == kRefused) {
     refuse_all({outcome_of(notice), notice.text});
@@ -187,17 +194,61 @@ void Viewing::advance(Time now) {
   if (is_admitted()) steer(now);
 }
 
-std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) {
+std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) try {
   const Request& request = waiting.request;
+  if (auto refusal = refusal_of(request.resource)) return refusal;
   // A player that has come from another gateway may have been told of a little more.
   if (!request.resource.exists_in(title_) ||
       request.resource.segment > recorded(now) + kMostInFlight) {
     return Answer{Outcome::kNotFound, "the film has no such track or segment"};
   }
   if (request.resource.kind == Kind::kSubtitles) return Answer{.subtitles_of = title_.id};
+  if (request.resource.kind == Kind::kKey || request.resource.kind == Kind::kLicence) {
+    return licence();
+  }
+  if (request.resource.kind == Kind::kHeader) return header(now, waiting.request.resource);
   if (request.resource.kind != Kind::kSegment) return playlist(now, request);
   if (!request.head_only && !std::exchange(waiting.noted, true)) note(now, request);
   return segment(now, request);
+} catch (const Error& error) {
+  return Answer{Outcome::kUnavailable, fmt::format("the film is damaged: {}", error.what())};
+}
+
+std::optional<Answer> Viewing::refusal_of(const Resource& resource) const {
+  if (title_.protection && !resource.form.is_mp4()) {
+    return Answer{Outcome::kForbidden, Protection::kOnlyEncrypted};
+  }
+  if (!resource.form.is_mp4() || resource.begins_viewing() || resource.kind == Kind::kLicence ||
+      resource.form == Form::mp4_of(title_)) {
+    return std::nullopt;
+  }
+  return Answer{Outcome::kForbidden, "the film's protection has changed; load the film again"};
+}
+
+Answer Viewing::licence() const {
+  if (!title_.protection || title_.protection->licensor != Protection::Licensor::kGatewayToo) {
+    return {Outcome::kForbidden, "this film has no ClearKey licence"};
+  }
+  return {.licence = title_.protection};
+}
+
+// Any block has the picture's format. For a track that is silent here, the box looks in the middle
+// of the film. The request names the segment that it waits for, which steers the box.
+std::optional<Answer> Viewing::header(Time now, Resource& resource) {
+  const Encoding known = cache_.encoding_of(title_.id);
+  const Cache::Ref any = cache_.find(title_.id, cache_.next_held(title_.id, 0).value_or(0));
+  if (!any) {
+    resource.segment = segments_->at(steering_->clock());
+    return std::nullopt;
+  }
+  if (!cmaf::knows_format(known, resource.rendition) && !title_.timeline.extent.live_since) {
+    resource.segment = segments_->count() / 2;
+    const std::optional<BlockIndex> missing = first_missing(resource);
+    if (missing && !steering_->is_gap(now, *missing)) return std::nullopt;
+  }
+  const auto made = std::make_shared<Package>();
+  made->renditions.push_back(cmaf::header(title_, *any, known, resource.rendition));
+  return Answer{.film = {made->renditions[0]}, .packages = {made}};
 }
 
 SegmentIndex Viewing::recorded(Time now) const {
@@ -212,12 +263,14 @@ Answer Viewing::playlist(Time now, const Request& request) {
   Start start{std::min(request.start.value_or(tracker_->picture()), last), request.trim};
   if (timeline.extent.live_since) start.recorded = recorded(now);
   if (request.resource.kind == Kind::kSubtitlePlaylist) {
-    return {.text = subtitle_playlist(title_, request.resource.rendition, start)};
+    return {.text = subtitle_playlist(title_, request.resource.rendition, start,
+                                      request.resource.form)};
   }
   if (request.resource.kind == Kind::kPlaylist) {
-    return {.text = media_playlist(title_, request.resource.rendition, start)};
+    return {.text =
+                media_playlist(title_, request.resource.rendition, start, request.resource.form)};
   }
-  if (request.in_folder) return {.text = master_playlist(title_, kbps_, ".", start)};
+  if (request.in_folder) return entrance(now, request, ".", start);
   tracker_->is_sent_to(start.position);
   std::string folder = folder_;
   if (!request.start || start.trim) folder += kFolderMark;
@@ -226,7 +279,27 @@ Answer Viewing::playlist(Time now, const Request& request) {
     const Seconds cut = segments_->start_of(segments_->at(start.position));
     folder += fmt::format("{}{:.0f}", kFolderMark, 1000 * cut);
   }
-  return {.text = master_playlist(title_, kbps_, folder, start)};
+  return entrance(now, request, folder, start);
+}
+
+Answer Viewing::entrance(Time now, const Request& request, const std::string& folder,
+                         Start start) const {
+  if (request.resource.kind == Kind::kMaster) {
+    return {.text = master_playlist(title_, kbps_, folder, start, request.resource.form)};
+  }
+  ManifestTerms terms{
+      .kbps = kbps_,
+      .folder = folder,
+      .licence_url = fmt::format("{}{}?pass={}", request.site, kLicencePath, folder_),
+      .start = start.position};
+  const Timeline& timeline = title_.timeline;
+  if (const auto since = timeline.extent.live_since; since && recorded(now) < segments_->count()) {
+    const auto after = [&](Seconds edge) {
+      return *since + to_date(edge - timeline.live_edge(*since)).time_since_epoch();
+    };
+    terms.growth = {after(-kListedBeyondEdge), after(live_edge_.position_at(now))};
+  }
+  return {.text = dash_manifest(title_, terms)};
 }
 
 bool Viewing::is_seek(const Resource& resource) const {
@@ -270,13 +343,10 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
   const bool gap = answer.outcome == Outcome::kGap;
   std::size_t bytes = 0;
   for (auto [block, end] = blocks_of(resource); block < end; ++block) {
-    const Cache::Ref& package =
-        answer.packages.emplace_back(gap ? slate(block) : steering_->find(block));
+    Cache::Ref& package = answer.packages.emplace_back(gap ? slate(block) : steering_->find(block));
     if (!package) return std::nullopt;  // the cache has dropped it this instant
     if (resource.rendition == kMainRendition) picture_counter_ = package->last_counter;
-    const ByteView stream = package->renditions[key_frame ? kMainRendition : resource.rendition];
-    answer.film.push_back(key_frame ? stream.first(package->key_frame_bytes) : stream);
-    bytes += stream.size();
+    bytes += answer.film.emplace_back(film_of(resource, block, package)).size();
   }
   if (resource.rendition == kMainRendition && !request.head_only) {
     tracker_->given(now, request, bytes);
@@ -284,6 +354,17 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
     if (!gap) deck_.call(Deck::Delivered{delivered_ += title_.timeline.frame_at(length)});
   }
   return answer;
+}
+
+// The package becomes the one that holds the result.
+ByteView Viewing::film_of(const Resource& resource, BlockIndex block, Cache::Ref& package) {
+  const bool key_frame = resource.rendition == kKeyFrames;
+  if (resource.form.is_mp4()) {
+    package = cache_.in_mp4(title_, block, package,
+                            key_frame ? Cache::Part::kKeyFrame : Cache::Part::kWhole);
+  }
+  const ByteView stream = package->renditions[key_frame ? kMainRendition : resource.rendition];
+  return key_frame && !resource.form.is_mp4() ? stream.first(package->key_frame_bytes) : stream;
 }
 
 Cache::Ref Viewing::slate(BlockIndex block) const {

@@ -9,7 +9,7 @@
 
 namespace kvod::gateway::hls {
 
-// Answers one HLS player's requests for one film. The player gets nothing until its box is
+// Answers one HLS or DASH player's requests for one film. The player gets nothing until its box is
 // admitted, and no film far ahead of that box's clock, even from the cache. It has no thread,
 // socket or clock.
 class Viewing {
@@ -58,12 +58,17 @@ class Viewing {
   bool is_admitted() const { return steering_.has_value(); }
 
   std::optional<Answer> try_to_answer(Time now, Waiting& waiting);
+  std::optional<Answer> refusal_of(const Resource& resource) const;
+  Answer licence() const;
+  std::optional<Answer> header(Time now, Resource& resource);
+  Answer entrance(Time now, const Request& request, const std::string& folder, Start start) const;
   Answer playlist(Time now, const Request& request);
   SegmentIndex recorded(Time now) const;
   void note(Time now, const Request& request);
   bool is_seek(const Resource& resource) const;
   std::optional<Answer> segment(Time now, const Request& request);
   Cache::Ref slate(BlockIndex block) const;
+  ByteView film_of(const Resource& resource, BlockIndex block, Cache::Ref& package);
   std::pair<BlockIndex, BlockIndex> blocks_of(const Resource& resource) const;
   std::optional<BlockIndex> first_missing(const Resource& resource) const;
   void steer(Time now);

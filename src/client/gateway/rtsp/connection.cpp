@@ -178,6 +178,9 @@ class Connection final : public Outbox, public Session::Player {
   void describe(const Request& request) {
     const auto order = take_order(request);
     if (!order) return;
+    if (order->title.protection) {
+      return answer(Response::refusal(kForbidden, Protection::kOnlyEncrypted));
+    }
     // Only a node knows whether the viewer began within the licence, perhaps at another gateway.
     if (const auto why = services_.library.why_not(order->token.claim, order->title, {})) {
       return answer(Response::refusal(kForbidden, *why));

@@ -4,6 +4,7 @@ import { byId, clock, credential, fetchJson, html, remember, showProblem, signIn
 import { PlainPlayer } from './plain.js';
 import { Player } from './player.js';
 import { ignoreStrayRepeats } from './presses.js';
+import { ProtectedPlayer } from './protected.js';
 
 const CLOSING_PATIENCE_MS = 1000;
 const RETRY_MS = 3000;
@@ -25,10 +26,12 @@ function showPage(pass) {
   byId('player').hidden = !title;
   document.title = title ? `${title.name} – kvod` : 'kvod';
   byId('name').textContent = title ? title.name : '';
-  byId('player').classList.toggle('plain', !HAS_DECODERS);
+  const ClearPlayer = HAS_DECODERS ? Player : PlainPlayer;
+  const ItsPlayer = title?.protected ? ProtectedPlayer : ClearPlayer;
+  byId('player').classList.toggle('plain', ItsPlayer !== Player);
   if (title) remember({ frame: null, pass });
   showProblem('');
-  player = title ? new (HAS_DECODERS ? Player : PlainPlayer)(credential('token'), entry) : null;
+  player = title ? new ItsPlayer(credential('token'), entry) : null;
   if (!title) browse();
 }
 

@@ -8,10 +8,13 @@ import { subtitleNames } from './track_names.js';
 const RETRY_MS = 2000;
 
 export class PlainPlayer {
+  static entrance = 'index.m3u8';
+
   constructor(token, { title, frame, rest }) {
+    this.title = title;
     this.video = byId('plain');
-    this.url = `/hls/${encodeURIComponent(title.name)}/index.m3u8?token=${encodeURIComponent(token)}`;
-    if (!this.video.canPlayType('application/vnd.apple.mpegurl')) {
+    this.url = `/hls/${encodeURIComponent(title.name)}/${this.constructor.entrance}?token=${encodeURIComponent(token)}`;
+    if (!this.canPlay()) {
       showProblem('This browser can play films only from an https:// address.');
       return;
     }
@@ -20,7 +23,7 @@ export class PlainPlayer {
     this.video.autoplay = !rest;
     this.video.onplay = this.video.onpause = () => remember({ rest: this.video.paused });
     this.video.onloadedmetadata = () => this.offerSubtitles(title);
-    this.open(frame === null ? '' : '&start=0');
+    this.open(frame === null ? '' : `&start=${frame > 0 ? 'live' : 0}`);
   }
 
   // A video element does not say why it was refused, nor always heed where a playlist starts.
@@ -30,14 +33,22 @@ export class PlainPlayer {
     const text = await answer.text();
     if (this.closed) return;
     if (answer.ok) {
-      const [, start] = text.match(/TIME-OFFSET=([\d.]+)/) || [null, 0];
-      this.folder = new URL(text.match(/^(\S+\/)0\.m3u8/m)[1], answer.url);
+      this.begin(text, answer.url, query);
       this.reporter = window.reportToKvod(this.video, null, this.folder);
-      this.video.src = `${this.folder}index.m3u8?again=1${query}#t=${start}`;
     } else {
       showProblem(text);
       if (answer.status === 503) this.retry = setTimeout(() => this.open(query), RETRY_MS);
     }
+  }
+
+  canPlay() {
+    return this.video.canPlayType('application/vnd.apple.mpegurl');
+  }
+
+  begin(text, url, query) {
+    const [, start] = text.match(/TIME-OFFSET=([\d.]+)/) || [null, 0];
+    this.folder = new URL(text.match(/^(\S+\/)0\.m3u8/m)[1], url);
+    this.video.src = `${this.folder}index.m3u8?again=1${query}#t=${start}`;
   }
 
   // Chromium's player ignores those in the playlist.

@@ -4,7 +4,7 @@
 //   reportToKvod(video, hls);
 //
 // before the film starts. The result has `filmTime()`, the picture's place in seconds, and `leave()`.
-// For a browser's own player, `hls` is null and `playlist` is any URL in the viewing's folder.
+// For any other player, of HLS or DASH, `hls` is null and `playlist` is any URL in the viewing's folder.
 window.reportToKvod = (video, hls, playlist = null) => {
   const REPORT_EVERY_MS = 1000;
   const LEAST_SEEK_S = 0.5; // a player makes smaller ones by itself
@@ -99,4 +99,21 @@ window.reportToKvod = (video, hls, playlist = null) => {
     });
   }
   return { filmTime, leave };
+};
+
+// DASH cannot tell a player where to begin. So a page fetches the manifest itself, and gives its
+// player this result's `url`, which stays in the same viewing, and its `start` in seconds.
+window.readKvodManifest = (text, fetchedFrom) => {
+  const manifest = new DOMParser().parseFromString(text, 'application/xml').documentElement;
+  const valueOf = (selector) => manifest.querySelector(selector).getAttribute('value');
+  const grows = manifest.getAttribute('type') === 'dynamic';
+  return {
+    manifest,
+    url: new URL(manifest.querySelector('Location').textContent, fetchedFrom).href,
+    start: Number(valueOf('[schemeIdUri="urn:kvod:start"]')),
+    grows,
+    length: grows
+      ? (Date.parse(valueOf('UTCTiming')) - Date.parse(manifest.getAttribute('availabilityStartTime'))) / 1000
+      : Number(manifest.getAttribute('mediaPresentationDuration').slice(2, -1)),
+  };
 };

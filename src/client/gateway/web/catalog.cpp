@@ -76,6 +76,7 @@ nlohmann::json describe(const Title& title) {
           {"place_shift", title.place_shift},
           {"length_s", title.timeline.length()},
           {"recording", title.timeline.is_growing(auth::wall_now())},
+          {"protected", title.protection.has_value()},
           {"audio_tracks", title.audio_tracks},
           {"audio_described", described},
           {"audio_roles", roles},

@@ -1,12 +1,15 @@
 #include "client/gateway/web/hls_route.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <nlohmann/json.hpp>
 
 #include "client/gateway/attachments.h"
+#include "client/gateway/hls/cmaf.h"
 #include "client/gateway/hls/sessions.h"
 #include "client/settop/remote.h"
 
@@ -45,15 +48,27 @@ hls::PageReport page_report_of(const Url& url, bool leaves) {
   return report;
 }
 
+std::string_view type_of(const hls::Resource& resource) {
+  using enum hls::Resource::Kind;
+  if (resource.kind == kManifest) return "application/dash+xml";
+  if (resource.kind == kKey) return "application/octet-stream";
+  if (resource.kind != kSegment && resource.kind != kHeader) return kPlaylistType;
+  if (!resource.form.is_mp4()) return "video/mp2t";
+  return resource.rendition > hls::kMainRendition ? "audio/mp4" : "video/mp4";
+}
+
 // A HEAD must change nothing (RFC 9110, 9.2.1), so it begins no viewing.
-Response head_of_master_playlist(const hls::Sessions::Order& order, const Services& services) {
+Response head_of_master_playlist(const hls::Sessions::Order& order, const hls::Resource& resource,
+                                 const Services& services) {
   if (!services.library.is_loaded()) {
     return Response::say(HttpStatus::service_unavailable, Library::kNotLoaded);
   }
   const std::optional<Title> title = services.library.find(order.title);
   if (!title) return Response::say(HttpStatus::not_found, "no such title");
-  const auto why_not = services.library.why_not(order.pass.token.claim, *title, services.date());
-  return why_not ? Response::say(HttpStatus::forbidden, *why_not) : Response{.type = kPlaylistType};
+  auto why_not = services.library.why_not(order.pass.token.claim, *title, services.date());
+  if (title->protection && !resource.form.is_mp4()) why_not = Protection::kOnlyEncrypted;
+  return why_not ? Response::say(HttpStatus::forbidden, *why_not)
+                 : Response{.type = type_of(resource)};
 }
 
 HttpStatus status_of(Outcome outcome) {
@@ -69,13 +84,26 @@ HttpStatus status_of(Outcome outcome) {
   }
 }
 
-Response to_response(hls::Answer answer) {
+std::string site_of(const Request& request, const Channel& channel) {
+  const bool has_tls = channel.is_encrypted() || request["X-Forwarded-Proto"] == "https";
+  return (has_tls ? "https://" : "http://") + std::string(request["Host"]);
+}
+
+std::string base64url(ByteView bytes) {
+  return absl::WebSafeBase64Escape(std::string(bytes.begin(), bytes.end()));
+}
+
+Response to_response(const hls::Resource& resource, hls::Answer answer) {
   const bool gap = answer.outcome == Outcome::kGap;
   if (answer.outcome != Outcome::kOk && !gap) {
     return Response::say(status_of(answer.outcome), answer.text);
   }
   std::string cause = gap ? std::exchange(answer.text, "") : "";
-  return {.type = answer.film.empty() ? kPlaylistType : "video/mp2t",
+  if (answer.licence) {
+    const ContentKey& key = hls::cmaf::key_of(*answer.licence, resource.rendition);
+    answer.text.assign(key.secret.begin(), key.secret.end());
+  }
+  return {.type = type_of(resource),
           .text = std::move(answer.text),
           .film = std::move(answer.film),
           .owner = std::make_shared<std::vector<hls::Cache::Ref>>(std::move(answer.packages)),
@@ -110,15 +138,14 @@ asio::awaitable<hls::Answer> await_answer(hls::Sessions::Order order, hls::Reque
 
 asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Channel& channel,
                                     const Services& services) {
-  hls::Sessions::Order order{.title = url.path.substr(kHlsPrefix.size())};
+  hls::Sessions::Order order{.title = url.path.substr(url.path.find('/', 1) + 1)};
   const std::string file = take_last(order.title);
   const bool is_news = file == "place" || file == "leave" || file == hls::kSteeringName;
   const auto resource = is_news ? hls::Resource{} : hls::Resource::parse(file);
   if (!resource) co_return Response::say(HttpStatus::not_found, "no such playlist or segment");
   // The gateway's own page reads the master playlist again from the folder, so that it knows which
   // viewing its video element has.
-  const bool in_folder =
-      is_news || resource->kind != hls::Resource::Kind::kMaster || url.query.contains("again");
+  const bool in_folder = is_news || !resource->begins_viewing() || url.query.contains("again");
   std::optional<FrameIndex> resumed_at;
   if (in_folder) {
     const auto [folder, resume] = std::pair<std::string, std::string>(
@@ -146,26 +173,71 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   if (!cue) co_return Response::say(HttpStatus::bad_request, Cue::kUsage);
   const auto capacity =
       hls::Capacity::of(request["User-Agent"], services.cluster.budgets.bitrate_kbps);
+  const bool is_dash = resource->kind == hls::Resource::Kind::kManifest;
   const hls::Request asked{.resource = *resource,
                            .start = cue->time,
                            .starts_live = cue->is_live,
-                           .trim = url.parameter("trim") == "1",
+                           .trim = url.parameter("trim") == "1" && !is_dash,
                            .cmcd = cmcd_of(url, request),
                            .capacity = capacity,
                            .in_folder = in_folder,
                            .resumed_at = resumed_at,
-                           .head_only = request.method() == boost::beast::http::verb::head};
-  if (asked.head_only && !in_folder) co_return head_of_master_playlist(order, services);
+                           .head_only = request.method() == boost::beast::http::verb::head,
+                           .site = is_dash ? site_of(request, channel) : ""};
+  if (asked.head_only && !in_folder) co_return head_of_master_playlist(order, *resource, services);
   hls::Answer answer = co_await await_answer(order, asked, channel, services);
-  if (!answer.subtitles_of) co_return to_response(std::move(answer));
+  if (!answer.subtitles_of) co_return to_response(*resource, std::move(answer));
   const auto webvtt =
       co_await services.attachments.subtitles(*answer.subtitles_of, resource->rendition);
   const std::optional<Title> title = services.library.find(*answer.subtitles_of);
   if (!webvtt || !title) {
     co_return Response::say(HttpStatus::service_unavailable, "the store does not answer");
   }
-  co_return Response{.type = "text/vtt; charset=utf-8",
-                     .text = hls::subtitle_segment(*webvtt, title->timeline, resource->segment)};
+  co_return Response{
+      .type = "text/vtt; charset=utf-8",
+      .text = hls::subtitle_segment(*webvtt, title->timeline, resource->segment, resource->form)};
+}
+
+asio::awaitable<Response> serve_licence(const Url& url, const Request& request, Channel& channel,
+                                        const Services& services) {
+  std::vector<Pass> passes;
+  if (const auto pass = Pass::parse(url.parameter("pass"), services.keys.get())) {
+    passes = {*pass};
+  } else if (const auto token = services.check_token(url.parameter("token"))) {
+    passes = services.hls.passes_of(*token);
+  } else {
+    co_return Response::say(HttpStatus::forbidden, services.fault_of_token(url.parameter("token")));
+  }
+  auto asked = nlohmann::json::parse(request.body(), nullptr, false);
+  if (!asked.is_object() || !asked["kids"].is_array()) {
+    co_return Response::say(HttpStatus::bad_request, R"(a ClearKey request is {"kids": [...]})");
+  }
+  const hls::Request ask_for_keys{
+      .resource = {.kind = hls::Resource::Kind::kLicence, .form = {hls::Form::Container::kMp4}},
+      .in_folder = true};
+  Response refusal =
+      Response::say(HttpStatus::forbidden, "this screen is watching no such film here");
+  for (const Pass& pass : passes) {
+    if (services.library.blocks(pass.token.claim.subscriber)) break;
+    const hls::Sessions::Order order{pass};
+    hls::Answer answer = co_await await_answer(order, ask_for_keys, channel, services);
+    if (!answer.licence) {
+      refusal = to_response(ask_for_keys.resource, std::move(answer));
+      continue;
+    }
+    nlohmann::json licence{{"type", "temporary"}};
+    for (const ContentKey& key : answer.licence->keys) {
+      if (std::ranges::count(asked["kids"], nlohmann::json(base64url(key.id))) == 0) continue;
+      licence["keys"] += {{"kty", "oct"}, {"kid", base64url(key.id)}, {"k", base64url(key.secret)}};
+    }
+    if (licence.contains("keys")) co_return Response::of(licence);
+  }
+  co_return refusal;
+}
+
+bool is_for_apps(const Url& url) {
+  return url.path.starts_with("/hls/") || url.path.starts_with("/dash/") ||
+         url.path == hls::kLicencePath;
 }
 
 }  // namespace kvod::gateway::web

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/core/bytes.h"
@@ -9,7 +9,7 @@
 
 namespace kvod::gateway::web {
 
-using Request = boost::beast::http::request<boost::beast::http::empty_body>;
+using Request = boost::beast::http::request<boost::beast::http::string_body>;
 using HttpStatus = boost::beast::http::status;
 
 struct Response {

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/core/error.h"
+#include "client/gateway/hls/exchange.h"
 #include "client/gateway/url.h"
 #include "client/gateway/web/catalog.h"
 #include "client/gateway/web/console.h"
@@ -27,6 +28,7 @@ using namespace std::chrono_literals;
 constexpr Duration kTimeToAsk = 30s;
 constexpr Duration kTimeToAskInAPause = 10min;
 constexpr Duration kTimeToAnswer = 2min;
+constexpr std::size_t kMostBodyBytes = 1024;  // only a ClearKey request has any
 
 const std::map<std::string_view, std::string_view> kFiles{
 #include "site.inc"
@@ -73,11 +75,12 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
   const auto url = Url::parse(request.target());
   const std::string_view authorization = request[http::field::authorization];
   if (!url) co_return say(http::status::bad_request, "malformed URL");
-  const bool is_hls = url->path.starts_with(kHlsPrefix);
+  const bool is_hls = is_for_apps(*url);
+  const bool is_licence = url->path == hls::kLicencePath;
   if (is_hls && request.method() == http::verb::options) {
     co_return Response{.type = "text/plain", .for_any_site = true};
   }
-  if (request.method() != http::verb::get && request.method() != http::verb::head) {
+  if (!is_licence && request.method() != http::verb::get && request.method() != http::verb::head) {
     co_return say(http::status::not_implemented, "only GET and HEAD");
   }
   if (url->path == "/health") {
@@ -97,7 +100,8 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
   }
 
   if (is_hls) {
-    Response response = co_await serve_hls(*url, request, channel, services);
+    Response response =
+        co_await (is_licence ? serve_licence : serve_hls)(*url, request, channel, services);
     response.for_any_site = true;
     co_return response;
   }
@@ -122,9 +126,11 @@ asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& se
   if (services.tls != nullptr) co_await channel->offer_tls(*services.tls);
   boost::beast::flat_buffer input;
   for (bool keep_alive = true; keep_alive;) {
-    Request request;
+    http::request_parser<Request::body_type> parser;
+    parser.body_limit(kMostBodyBytes);
+    Request& request = parser.get();
     boost::system::error_code failure;
-    co_await http::async_read(*channel, input, request,
+    co_await http::async_read(*channel, input, parser,
                               asio::redirect_error(asio::use_awaitable, failure));
     if (is_malformed(failure)) {
       co_await send(*channel, say(http::status::bad_request, failure.message()), false);

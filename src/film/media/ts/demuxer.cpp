@@ -28,4 +28,16 @@ std::optional<Unit> Demuxer::next() {
   return unit;
 }
 
+std::vector<Unit> read_units(ByteView packets) {
+  Demuxer demuxer([&packets](std::span<std::uint8_t> out) {
+    const std::size_t count = std::min(out.size(), packets.size());
+    std::copy_n(packets.begin(), count, out.begin());
+    packets = packets.subspan(count);
+    return count;
+  });
+  std::vector<Unit> units;
+  while (std::optional<Unit> unit = demuxer.next()) units.push_back(std::move(*unit));
+  return units;
+}
+
 }  // namespace kvod::media::ts

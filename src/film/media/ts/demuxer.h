@@ -28,4 +28,6 @@ class Demuxer {
   av::Owned<AVFormatContext> format_;
 };
 
+std::vector<Unit> read_units(ByteView packets);
+
 }  // namespace kvod::media::ts

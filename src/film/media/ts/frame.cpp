@@ -65,19 +65,13 @@ NalKind hevc_kind_of(ByteView nal) {
 std::vector<Frame> unwrap_block(ByteView plaintext) {
   const std::optional<Frames> table = Frames::parse(plaintext);
   if (!table) return {};
-  ByteView rest = plaintext.subspan(Frames::table_bytes(table->size()));
+  const ByteView rest = plaintext.subspan(Frames::table_bytes(table->size()));
   if (rest.empty() || rest.size() % kPacketBytes != 0 || rest[0] != kSyncByte) return {};
 
-  Demuxer demuxer([&rest](std::span<std::uint8_t> out) {
-    const std::size_t count = std::min(out.size(), rest.size());
-    std::copy_n(rest.begin(), count, out.begin());
-    rest = rest.subspan(count);
-    return count;
-  });
   std::vector<Unit> pictures;
   std::vector<Unit> sounds;
-  while (std::optional<Unit> unit = demuxer.next()) {
-    (unit->audio_track ? sounds : pictures).push_back(std::move(*unit));
+  for (Unit& unit : read_units(rest)) {
+    (unit.audio_track ? sounds : pictures).push_back(std::move(unit));
   }
   if (pictures.size() != table->size()) return {};
 

@@ -1,0 +1,85 @@
+// Feeds a video element one track of a DASH manifest, by Media Source Extensions.
+
+const AHEAD_S = 8;
+const KEPT_BEHIND_S = 30;
+const LOOK_EVERY_MS = 100;
+const RETRY_MS = 1000;
+
+const sleep = (ms) => new Promise((resolve) => { setTimeout(resolve, ms); });
+
+// Waits out a gateway's restart. Throws the gateway's own words if it refuses.
+export async function fetchBytes(url, options) {
+  for (; ; await sleep(RETRY_MS)) {
+    options.signal.throwIfAborted();
+    const answer = await fetch(url, options).catch(() => null);
+    if (answer && !answer.ok && answer.status < 500) throw new Error(await answer.text());
+    const bytes = answer?.ok && await answer.arrayBuffer().catch(() => null);
+    if (bytes) return bytes;
+  }
+}
+
+export function typeOf(track) {
+  return `${track.getAttribute('mimeType')}; codecs="${track.querySelector('Representation').getAttribute('codecs')}"`;
+}
+
+export class Feeder {
+  // `track` is an AdaptationSet. `film` has the manifest's URL, and the length that can be had.
+  constructor(video, source, track, film) {
+    Object.assign(this, { video, track, film, next: null, hasAll: false });
+    this.buffer = source.addSourceBuffer(typeOf(track));
+    this.segmentSeconds = this.template('duration') / this.template('timescale');
+  }
+
+  template(name) {
+    return this.track.querySelector('SegmentTemplate').getAttribute(name);
+  }
+
+  // Begins again at the video's place, after a seek or with another track.
+  restart(track = this.track) {
+    this.track = track;
+    this.next = null;
+    this.fetching?.abort();
+  }
+
+  async run(signal, afterEach) {
+    signal.addEventListener('abort', () => this.restart());
+    while (!signal.aborted) {
+      const fetching = this.fetching = new AbortController();
+      await this.step(fetching.signal).catch((error) => {
+        if (!fetching.signal.aborted) throw error;
+      });
+      afterEach();
+    }
+  }
+
+  async step(signal) {
+    const now = this.video.readyState ? this.video.currentTime : this.film.start;
+    if (this.described !== this.track) {
+      if (this.described) await this.change(() => this.buffer.remove(0, Infinity));
+      const { track } = this;
+      await this.append(this.template('initialization'), signal);
+      this.described = track;
+    }
+    // A segment's sound begins a little after its picture.
+    const segment = this.next ??= Math.floor(Math.max(0, now - 0.1) / this.segmentSeconds);
+    const from = segment * this.segmentSeconds;
+    this.hasAll = from + (this.film.grows ? this.segmentSeconds : 0) >= this.film.length;
+    if (this.hasAll || from > now + AHEAD_S) return sleep(LOOK_EVERY_MS);
+    if (now > KEPT_BEHIND_S) await this.change(() => this.buffer.remove(0, now - KEPT_BEHIND_S));
+    await this.append(this.template('media').replace('$Number$', segment), signal);
+    if (!signal.aborted) this.next += 1;
+    return undefined;
+  }
+
+  async append(name, signal) {
+    const bytes = await fetchBytes(new URL(name, this.film.url), { signal });
+    await this.change(() => this.buffer.appendBuffer(bytes));
+  }
+
+  change(begin) {
+    return new Promise((resolve) => {
+      this.buffer.onupdateend = resolve;
+      begin();
+    });
+  }
+}
