@@ -4,7 +4,7 @@ import contextlib
 import ipaddress
 import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -39,14 +39,15 @@ def make_feed(folder: Path, seconds: int, coding: tuple[object, ...]) -> Path:
 
 
 @contextlib.contextmanager
-def on_air(film: Path, url: str, wraps_after_s: float) -> Iterator[subprocess.Popen[bytes]]:
+def on_air(film: Path, url: str, wraps_after_s: float,
+           under: Sequence[str] = ()) -> Iterator[subprocess.Popen[bytes]]:
     """Sends to loopback alone."""
     rtp = url.startswith("rtp")
     command = ["ffmpeg", "-v", "error", "-re", "-i", str(film), "-c", "copy",
                "-output_ts_offset", str(LAP_S - wraps_after_s),
                "-f", "rtp_mpegts" if rtp else "mpegts",
                f"{url}?ttl=0&localaddr=127.0.0.1&pkt_size={1328 if rtp else 1316}"]
-    with subprocess.Popen(command, stdin=subprocess.DEVNULL) as sender:
+    with subprocess.Popen([*under, *command], stdin=subprocess.DEVNULL) as sender:
         try:
             yield sender
         finally:

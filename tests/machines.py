@@ -22,7 +22,7 @@ class Machines(Cluster):
         self.stop()
         self.claim = self.claim_addresses()
         self.running = {}
-        self.switch_on(*MEMBERS, *STREAMING, "gateway:0")
+        self.switch_on(*self.nodes)
         self.wait_until_healthy()
 
     def switch_on(self, *nodes):

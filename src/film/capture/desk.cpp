@@ -115,11 +115,6 @@ Order Desk::order(const Wish& wish, const Recorders& recorders) {
   if (catalog.find(order.name())) {
     throw Error("the catalog already has a title named '{}'", order.name());
   }
-  for (const store::Film& film : catalog.find_films({order.name()})) {
-    if (film.has_id(order.name())) {
-      order.set_film_id(store::distinct_id(order.name(), FilmKey{order.id()}));
-    }
-  }
   orders_.add(order);
   return order;
 }
@@ -141,12 +136,10 @@ Order Desk::extend(const std::string& name, Seconds by) {
 
 std::optional<Order> Desk::stop(const std::string& name) {
   const Order order = find(name);
-  if (!order.has_format()) {
-    orders_.erase(order.id());
-    return std::nullopt;
-  }
+  if (!order.has_format()) orders_.erase_unless_changed(order);
   return orders_.amend(order.id(), [&](Order& stored) {
     stored.set_until_ms(std::min(stored.until_ms(), ms_of(after(now_, kNoticeOfAStop))));
+    stored.set_stopped(true);
   });
 }
 

@@ -28,6 +28,26 @@ TEST(Desk, GivesAGroupToTheTwoLeastBusyRecorders) {
               testing::ElementsAre(2, 0));
 }
 
+TEST(Order, AnyTwoCopiesMergeIntoTheLater) {
+  std::vector copies{draft_order({{"udp://239.1.1.1:5000"}, "a"}, kRecorders, {}, kNow)};
+  const auto next = [&]() -> Order& { return copies.emplace_back(Order(copies.back())); };
+  const std::int64_t until = copies[0].until_ms();
+  next().mutable_format()->set_width(640);
+  next().set_until_ms(until + 60'000);
+  Order& stopped = next();
+  stopped.set_until_ms(until - 60'000);
+  stopped.set_stopped(true);
+  next().add_final_ids(7);
+  next().set_finished_ms(until);
+  for (std::size_t one = 0; one < copies.size(); ++one) {
+    for (std::size_t other = 0; other < copies.size(); ++other) {
+      Order merged = copies[one];
+      merge(copies[other], merged);
+      EXPECT_EQ(merged.SerializeAsString(), copies[std::max(one, other)].SerializeAsString());
+    }
+  }
+}
+
 TEST(Desk, GivesEachUnicastFeedToTheRecorderAtItsAddress) {
   const Wish wish{{"udp://10.0.0.3:5000", "rtp://10.0.0.2:5000"}, "a"};
   EXPECT_THAT(recorders_of(draft_order(wish, kRecorders, {}, kNow)), testing::ElementsAre(2, 1));

@@ -106,17 +106,29 @@ bool is_current(store::Catalog& catalog, const Order& order, std::uint64_t editi
 
 bool list_live_edition(const Order& order, const Site& site) {
   store::Catalog catalog(site.cluster.store);
-  const Title title = title_of(order);
+  Title title = title_of(order);
   const std::optional<Title> listed = catalog.find(title.id);
   if (listed && listed->timeline == title.timeline) return true;
+  // Nodes remember the title, so after a restore it may be all that knows of an extension.
+  if (listed && listed->timeline.extent.end > title.timeline.extent.end && !order.stopped()) {
+    Order extended = order;
+    const Timeline& timeline = listed->timeline;
+    extended.set_until_ms(ms_of(air_date(timeline, timeline.first_frame(timeline.blocks() - 1))) +
+                          2);
+    Orders(site.cluster.store).amend(order.id(), std::bind_front(merge, extended));
+    return true;
+  }
   if (listed) {
     catalog.amend(title.film_key(), [&](store::Film& film) {
       if (film.editions.contains(title.id)) film.editions.at(title.id).timeline = title.timeline;
     });
     return true;
   }
-  if (catalog.read().purged.contains(title.id)) return false;
+  if (Orders(site.cluster.store).is_purged(order.id())) return false;
   catalog.prepare_to_change();
+  for (const store::Film& film : catalog.find_films({order.film_id()})) {
+    if (film.has_id(order.film_id())) title.film_id = store::distinct_id(order.film_id(), title.id);
+  }
   catalog.publish(title);
   return true;
 }
@@ -127,6 +139,9 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
   store::Catalog catalog(site.cluster.store);
   Orders orders(site.cluster.store, stop);
   if (!list_live_edition(order, site)) return orders.erase(order.id());
+  // This recorder may have been cut off from the store while the end was moved.
+  const std::optional<Order> latest = orders.amend(order.id(), std::bind_front(merge, order));
+  if (!latest || latest->until_ms() != order.until_ms()) return;
   // Otherwise it has been done already, or the operator has ingested a master over it.
   if (is_current(catalog, order, order.id())) {
     const Title live = title_of(order);

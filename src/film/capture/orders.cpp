@@ -58,6 +58,25 @@ void check(const Order& order) {
   }
 }
 
+void merge(const Order& other, Order& order) {
+  if (other.has_format() && !order.has_format()) {
+    *order.mutable_format() = other.format();
+    *order.mutable_voters() = other.voters();
+  }
+  const auto age = [](const Order& copy) {
+    return std::pair(copy.stopped(), copy.stopped() ? -copy.until_ms() : copy.until_ms());
+  };
+  if (age(other) > age(order)) {
+    order.set_until_ms(other.until_ms());
+    order.set_stopped(other.stopped());
+  }
+  if (other.has_finished_ms() && !order.has_finished_ms())
+    order.set_finished_ms(other.finished_ms());
+  for (const std::uint64_t id : other.final_ids()) {
+    if (std::ranges::count(order.final_ids(), id) == 0) order.add_final_ids(id);
+  }
+}
+
 Orders::Orders(const store::StoreConfig& config, std::stop_token stop)
     : client_(std::make_unique<store::Client>(config, kPatience, std::move(stop))) {}
 
@@ -76,11 +95,17 @@ std::vector<Order> Orders::read(const std::function<void(const std::string&)>& u
   return orders;
 }
 
-void Orders::add(const Order& order) {
+bool Orders::add(const Order& order) {
   check(order);
+  if (is_purged(order.id())) return false;
   const std::string key = key_of(order.id());
   client_->commit(
       {store::when({store::has_value(key, "")}, {store::put(key, store::versioned(order))})});
+  return true;
+}
+
+bool Orders::is_purged(std::uint64_t id) {
+  return client_->read(store::keys::purged(TitleId{id})).has_value();
 }
 
 std::optional<Order> Orders::amend(std::uint64_t id, const std::function<void(Order&)>& change) {
@@ -98,6 +123,12 @@ std::optional<Order> Orders::amend(std::uint64_t id, const std::function<void(Or
 
 void Orders::erase(std::uint64_t id) {
   client_->commit({store::erase(store::one_key(key_of(id)))});
+}
+
+void Orders::erase_unless_changed(const Order& order) {
+  const std::string key = key_of(order.id());
+  client_->commit({store::when({store::has_value(key, store::versioned(order))},
+                               {store::erase(store::one_key(key))})});
 }
 
 }  // namespace kvod::capture

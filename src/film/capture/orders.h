@@ -29,6 +29,10 @@ std::string_view name_of(Stage stage);
 // Throws Error unless a recorder could follow it.
 void check(const Order& order);
 
+// Adds whatever another copy knows. A restore brings back an old copy, and a feed cannot be had
+// again, so an order never goes back: see journal/an-order-never-goes-back.md.
+void merge(const Order& other, Order& order);
+
 // The orders in the store. Every call blocks, and throws Error if the store gives no answer.
 class Orders {
  public:
@@ -37,10 +41,12 @@ class Orders {
 
   // One that cannot be read is left out, and `unreadable` is told why.
   std::vector<Order> read(const std::function<void(const std::string&)>& unreadable);
-  void add(const Order& order);
+  bool add(const Order& order);  // false if its title has been purged
+  bool is_purged(std::uint64_t id);
   // The result, or nothing if the order has been erased. `change` must be harmless twice.
   std::optional<Order> amend(std::uint64_t id, const std::function<void(Order&)>& change);
   void erase(std::uint64_t id);
+  void erase_unless_changed(const Order& order);
 
  private:
   std::unique_ptr<store::Client> client_;

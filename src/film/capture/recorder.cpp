@@ -55,12 +55,36 @@ Recorder::Recorder(Site site)
 void Recorder::follow(Orders& stored) {
   const std::string failure = failure_of([&] {
     std::string unreadable;
-    take_up(stored.read([&](const std::string& why) { unreadable = why; }));
+    std::vector<Order> orders = stored.read([&](const std::string& why) { unreadable = why; });
+    reconcile(stored, orders);
+    take_up(orders);
     const std::scoped_lock lock(mutex_);
     has_read_orders_ = true;
     unreadable_ = unreadable;
   });
   if (failure.empty()) for_each_job(std::bind_front(&Recorder::list, this));
+}
+
+// Gives the store, and `orders`, whatever they have lost of this recorder's own orders. Only the
+// purge of its title ends one that has begun.
+void Recorder::reconcile(Orders& stored, std::vector<Order>& orders) const {
+  for_each_job([&](std::uint64_t id) {
+    const Job job = find(id).value();
+    const Order own = job.take ? job.take->order() : job.order;
+    const auto read = std::ranges::find(orders, id, &Order::id);
+    if (read == orders.end()) {
+      if (job.take && own.has_format() && stored.add(own)) orders.push_back(own);
+      return;
+    }
+    if (job.take && own.has_format() && stored.is_purged(id)) {
+      stored.erase(id);
+      orders.erase(read);
+      return;
+    }
+    const std::string before = read->SerializeAsString();
+    merge(own, *read);
+    if (read->SerializeAsString() != before) stored.amend(id, std::bind_front(merge, own));
+  });
 }
 
 void Recorder::take_up(const std::vector<Order>& orders) {
@@ -84,10 +108,6 @@ void Recorder::take_up(const std::vector<Order>& orders) {
       spdlog::info("takes up the order for \"{}\"", order.name());
       job.take = std::make_shared<Take>(site_, order);
     }
-  }
-  // A store that was made anew has lost the order, but the feed cannot be had again.
-  for (auto& [id, job] : former) {
-    if (job.take && stage_of(job.order, now) == Stage::kRecording) jobs_.try_emplace(id, job);
   }
 }
 

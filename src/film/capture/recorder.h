@@ -31,6 +31,7 @@ class Recorder {
   };
 
   void follow(Orders& stored);
+  void reconcile(Orders& stored, std::vector<Order>& orders) const;
   void take_up(const std::vector<Order>& orders);
   void list(std::uint64_t id);
   void tend(std::uint64_t id, const std::stop_token& stop);

@@ -39,10 +39,9 @@ Take::Take(const Site& site, Order order)
       order_(std::move(order)),
       thread_(std::bind_front(&Take::run, this)) {}
 
-// The store's answer may be older than the format that this take has just written.
 void Take::amend(const Order& order) {
   const std::scoped_lock lock(mutex_);
-  if (order.has_format() || !order_.has_format()) order_ = order;
+  merge(order, order_);
 }
 
 Order Take::order() const {
@@ -141,13 +140,11 @@ void Take::await_format(const std::stop_token& stop) {
 void Take::record(const std::stop_token& stop) {
   const Order first = order();
   if (!panel_) {
-    std::map<ServerId, Address> voters;
+    recording::Panel::Voters voters;
     for (const std::uint32_t voter : first.voters()) {
       const auto found = site_.in_file.servers.find(ServerId{voter});
-      if (found == site_.in_file.servers.end()) {
-        throw Error("its cluster file lacks server:{}, which keeps the recording", voter);
-      }
-      voters.insert(*found);
+      voters[ServerId{voter}] =
+          found == site_.in_file.servers.end() ? std::nullopt : std::optional(found->second);
     }
     auto panel =
         std::make_unique<recording::Panel>(TitleId{first.id()}, voters, site_.cluster.keys);

@@ -24,13 +24,13 @@ class Take {
   // Keeps the reference.
   Take(const Site& site, Order order);
 
-  // All three are for any thread.
+  // All four are for any thread.
+  Order order() const;
   void amend(const Order& order);
   Figures figures() const;
   Troubles troubles() const;
 
  private:
-  Order order() const;
   void run(const std::stop_token& stop);
   void listen();
   void await_format(const std::stop_token& stop);

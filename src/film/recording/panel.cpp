@@ -14,12 +14,13 @@ constexpr std::size_t kMostWaiting = 8;
 
 }  // namespace
 
-Panel::Panel(TitleId title, const std::map<ServerId, Address>& voters, const auth::Keys& keys)
+Panel::Panel(TitleId title, const Voters& voters, const auth::Keys& keys)
     : title_(title), random_(os::fresh_seed()), voters_(voters.size()) {
   for (const auto& voter : voters) {
     threads_.emplace_back(
         [this, voter, keys, number = threads_.size()](const std::stop_token& stop) {
-          RemoteLog log(voter.first, voter.second, keys, kPatience);
+          std::optional<RemoteLog> log;
+          if (voter.second) log.emplace(voter.first, *voter.second, keys, kPatience);
           serve(number, voter.first, log, stop);
         });
   }
@@ -83,7 +84,8 @@ bool Panel::ask(const Request& request, const Listener& hear) {
   return false;
 }
 
-void Panel::serve(std::size_t voter, ServerId id, RemoteLog& log, const std::stop_token& stop) {
+void Panel::serve(std::size_t voter, ServerId id, std::optional<RemoteLog>& log,
+                  const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   Voter& own = voters_[voter];
   while (changed_.wait(lock, stop, [&] { return !own.waiting.empty(); }) &&
@@ -91,11 +93,13 @@ void Panel::serve(std::size_t voter, ServerId id, RemoteLog& log, const std::sto
     const RequestRef request = std::move(own.waiting.front());
     own.waiting.pop_front();
     lock.unlock();
-    std::optional<Reply> reply = log.ask(title_, *request);
+    std::optional<Reply> reply = log ? log->ask(title_, *request) : std::nullopt;
     lock.lock();
     // A server whose disk is full still answers a look.
     if (!reply || request->kind() != Request::LOOK || reply->verdict() == Reply::CHOSEN) {
-      own.absence = reply ? "" : fmt::format("server:{} {}", raw(id), log.why_unanswered());
+      own.absence = reply ? ""
+                          : fmt::format("server:{} {}", raw(id),
+                                        log ? log->why_unanswered() : "is not in the cluster file");
     }
     if (request != current_) continue;
     replies_.emplace_back(voter, std::move(reply).value_or(Reply()));

@@ -20,7 +20,10 @@ class Panel {
     BlockIndex chosen_until = 0;   // at any voter that answered
   };
 
-  Panel(TitleId title, const std::map<ServerId, Address>& voters, const auth::Keys& keys);
+  // One that has been removed has no address. It abstains, so the majority stays what it was.
+  using Voters = std::map<ServerId, std::optional<Address>>;
+
+  Panel(TitleId title, const Voters& voters, const auth::Keys& keys);
   ~Panel();
 
   Sighting look(BlockIndex block);
@@ -40,7 +43,8 @@ class Panel {
   };
 
   bool ask(const Request& request, const Listener& hear);
-  void serve(std::size_t voter, ServerId id, RemoteLog& log, const std::stop_token& stop);
+  void serve(std::size_t voter, ServerId id, std::optional<RemoteLog>& log,
+             const std::stop_token& stop);
 
   TitleId title_;
   Random random_;

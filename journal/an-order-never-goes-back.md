@@ -1,0 +1,25 @@
+# An order never goes back
+
+**Problem.** The first independent test of the recorder found six faults in ten minutes, and none was in the agreement on chunks, which had had all our care. They were in the order, which we had taken for a plain value in the store.
+
+| What happened | Result |
+|---|---|
+| One recorder is cut off from the store across `capture extend` | It comes back, and finishes by its old copy: 528 of 1,284 frames |
+| A backup from before an extension is restored | The title is cut to the old end: 936 frames before, 480 after |
+| A backup from before the programme is restored | The order has no format, so it ends as `missed`, and the title grows for ever |
+| The title is purged while it is recorded | The order can never finish, and holds its name |
+| A film takes the name of an order that waits | It also takes the film id, which no rename frees |
+| A server that votes is removed from the cluster file | Restarted recorders refuse to go on, though two voters are left |
+
+**The rule.** Copies of an order merge. It gains a format once; its end only moves later until it is stopped, and then only sooner; it finishes once. A recorder that knows more than the store writes that back, and one that is about to finish merges first.
+Only the purge of its title ends an order that has begun, and a purge is remembered by the nodes. That replaced two special cases: a take that ignored an order with no format, and one that went on unseen when the store had lost its order.
+
+The last two rows are of another kind: something was settled too early. The film id is now chosen when the title is listed, and a removed voter abstains.
+
+| Considered | Why not |
+|---|---|
+| A date or a counter for each change | A restored store counts again from the old value. The end's own order needs no clock |
+| A copy of the order in each chunk | It would outlast both recorders too. But a recorder with no format knows no voters to ask, and a cut-off one learns nothing from blocks that it writes itself |
+| A file at each recorder | Recorders have no disk to look after, and we wanted to keep it so |
+
+The catalog is a second witness of the end, since nodes remember it. Nothing but a running recorder remembers the format.

@@ -1,0 +1,96 @@
+"""An order to record outlasts a restore, an old copy of itself, and changes to the cluster."""
+
+import json
+import re
+
+import pytest
+
+from feeds import CLOSED_GROUPS, frames_stored, free_group, listed, make_feed, on_air, order
+from harness import wait_until
+from machines import MEMBERS, Machines
+from viewing import FPS, TITLE, decode_numbers
+from walled import Walled
+
+SECONDS = 30
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    running = Machines(tmp_path / "cluster", "--recorders", 2, "--servers", 4)
+    yield running
+    running.switch_off(*running.running)
+
+
+@pytest.fixture
+def feed(cluster, tmp_path):
+    return make_feed(tmp_path, SECONDS, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
+
+
+def assert_it_becomes_a_whole_film(cluster):
+    cluster.kvod("capture", "stop", TITLE)
+    wait_until(lambda: listed(cluster)["state"] == "on view")
+    cluster.kvod("export", TITLE, "--output", cluster.folder / "film.ts")
+    sent = list(range(SECONDS * FPS))
+    assert decode_numbers("-i", cluster.folder / "film.ts")[:len(sent)] == sent
+
+
+def test_a_recorder_that_was_cut_off_does_not_undo_an_extension(tmp_path):
+    film = make_feed(tmp_path, SECONDS, CLOSED_GROUPS)
+    with Walled(tmp_path, "--recorders", 2) as cluster:
+        url = f"udp://{free_group(cluster)}"
+        order(cluster, url, "--for", 25)
+        with on_air(film, url, wraps_after_s=10, under=cluster.enter) as sender:
+            wait_until(lambda: listed(cluster))
+            cluster.drop(*(f"ip saddr {cluster.ip('recorder:1')} ip daddr {cluster.ip(member)}"
+                           for member in MEMBERS))
+            cluster.kvod("capture", "extend", TITLE, 600)
+            wait_until(lambda: frames_stored(cluster) > 26 * FPS)
+            cluster.drop()
+            sender.wait()
+        wait_until(lambda: frames_stored(cluster) > 40 * FPS)
+        assert_it_becomes_a_whole_film(cluster)
+
+
+def test_a_backup_from_before_the_start_and_an_extension_undoes_neither(cluster, feed, tmp_path):
+    order(cluster, feed[1], "--for", 20)
+    cluster.kvod("backup", tmp_path / "backup")
+    cluster.kvod("capture", "extend", TITLE, 600)
+    with on_air(*feed, wraps_after_s=10) as sender:
+        wait_until(lambda: listed(cluster))
+        cluster.empty_the_store()
+        cluster.kvod("restore", tmp_path / "backup")
+        sender.wait()
+    assert_it_becomes_a_whole_film(cluster)
+
+
+def test_recorders_go_on_without_a_voter_that_has_left_the_cluster_file(cluster, feed):
+    order(cluster, feed[1])
+    with on_air(*feed, wraps_after_s=10) as sender:
+        wait_until(lambda: listed(cluster))
+        number = next(cluster.folder.glob("server-*/*.recording")).parent.name[-1]
+        cluster.kvod("drain", "--remove", f"server:{number}")
+        cluster.switch_off(f"server:{number}")
+        text, found = re.subn(rf"\[\[server\]\]\n(?:\w.*\n)*id = {number}\n", "",
+                              cluster.file.read_text())
+        assert found == 1
+        cluster.file.write_text(text)
+        cluster.switch_off("recorder:0")
+        cluster.switch_on_and_wait("recorder:0")
+        stored = frames_stored(cluster)
+        wait_until(lambda: frames_stored(cluster) > stored + 4 * FPS)
+        cluster.switch_off("recorder:1")
+        sender.wait()
+    assert_it_becomes_a_whole_film(cluster)
+
+
+def test_renaming_a_rival_lists_it_and_purging_it_ends_its_order(cluster, feed):
+    order(cluster, feed[1])
+    cluster.add_film(TITLE)
+    with on_air(*feed, wraps_after_s=10):
+        wait_until(lambda: "recording_unlisted" in json.dumps(cluster.json("status", expect=None)))
+        cluster.kvod("titles", "rename", TITLE, "Last year")
+        assert wait_until(lambda: listed(cluster))["state"] == "recording"
+        cluster.kvod("titles", "retire", TITLE)
+        cluster.kvod("titles", "purge", TITLE)
+        wait_until(lambda: not cluster.json("capture", "list")["captures"])
+    cluster.wait_until_healthy()
