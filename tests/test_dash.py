@@ -31,7 +31,8 @@ def test_hls_js_resumes_with_each_picture_at_its_own_time(cluster):
 
 def test_trick_play_has_the_first_picture_of_each_segment(cluster, tmp_path):
     manifest = Manifest(dash_url(cluster, 4))
-    assert decode_numbers("-i", manifest.save(tmp_path / "key.mp4", -1, [0, 1, 60])) == [0, 24, 1440]
+    key_frames = manifest.save(tmp_path / "key.mp4", -1, [0, 1, 60])
+    assert decode_numbers("-i", key_frames) == [0, 24, 1440]
 
 
 def times_of(file):

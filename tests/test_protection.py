@@ -10,7 +10,7 @@ import uuid
 
 import pytest
 
-from apps import (APPS, Manifest, app_in_chromium, ask_for_key, boxes, cmaf_url, dash_url, fetch)
+from apps import APPS, Manifest, app_in_chromium, ask_for_key, boxes, cmaf_url, dash_url, fetch
 from browsers import READ_PITCH, Page, chromium
 from film_checks import ffmpeg, make_film, make_small_film
 from harness import wait_until
@@ -64,7 +64,7 @@ def clear_bytes_of_slices(file, is_slice):
 
 def header_bytes_of_slices(film):
     """By FFmpeg's own parser."""
-    command = ["ffmpeg", "-i", film, "-an", "-c", "copy", "-bsf", "trace_headers", "-f", "null", "-"]
+    command = ["ffmpeg", "-i", film, *"-an -c copy -bsf trace_headers -f null -".split()]
     trace = subprocess.run(command, capture_output=True, text=True, check=True).stderr
     for fields in re.findall(r"Slice (?:Segment )?Header\n((?:.* = -?\d+\n)+)", trace):
         place, bits = re.findall(r"\] (\d+) .* ([01]+) = ", fields)[-1]
@@ -199,7 +199,8 @@ def write_cpix(file, system):
     tag = b'#EXT-X-KEY:METHOD=SAMPLE-AES-CTR,URI="data:,hi",KEYFORMAT="vendor"\n'
     parts = [f"""
       <c:ContentKey kid="{uuid.UUID(int=number)}" commonEncryptionScheme="cenc"><c:Data><p:Secret>
-        <p:PlainValue>{coded(bytes([number] * 16))}</p:PlainValue></p:Secret></c:Data></c:ContentKey>
+        <p:PlainValue>{coded(bytes([number] * 16))}</p:PlainValue>
+      </p:Secret></c:Data></c:ContentKey>
       <c:DRMSystem kid="{uuid.UUID(int=number)}" systemId="{str(system).upper()}">
         <c:PSSH>{coded(pssh)}</c:PSSH>
         <c:HLSSignalingData playlist="media">{coded(tag)}</c:HLSSignalingData></c:DRMSystem>
@@ -228,7 +229,8 @@ def test_a_vendors_keys_are_used_and_given_out_only_if_its_file_names_clearkey(
     if system == WIDEVINE:
         header = manifest.names(0, [])[0]
         assert pssh in part.read_bytes() and base64.b64encode(pssh).decode() in manifest.text
-        assert re.findall(rb'KEYFORMAT="(.*)"', manifest.get(header[:-3] + "m3u8")[1]) == [b"vendor"]
+        playlist = manifest.get(header[:-3] + "m3u8")[1]
+        assert re.findall(rb'KEYFORMAT="(.*)"', playlist) == [b"vendor"]
         assert manifest.get(header[:-3] + "key")[0] == 403
 
 

@@ -5,7 +5,7 @@ import json
 import subprocess
 import tomllib
 
-from . import gateway, kvod, nginx, norm, real_files, rtsp
+from . import dash, gateway, kvod, nginx, norm, real_files, rtsp
 from .kvod import ROOT
 
 NEIGHBORHOOD = ROOT / "scenarios" / "one-neighborhood.toml"
@@ -78,6 +78,13 @@ def compare_hls(viewers: int) -> None:
     show("nginx edge cache, all hits", warm.viewers_a_core, "no admission, and nothing upstream")
 
 
+def compare_dash(viewers: int) -> None:
+    print(f"Protected DASH, in viewers a core at 6 Mbit/s: {viewers} viewers within a minute")
+    for way, ours, theirs in dash.measure(viewers):
+        show(f"kvod gateway, {way}", ours, f"{ours / theirs:.2f} of nginx")
+        show(f"nginx, {way}", theirs, "the same segments, from the page cache")
+
+
 def read_real_files() -> None:
     print("Streams a core from real films on disk, with a cold page cache")
     result = real_files.measure()
@@ -101,7 +108,7 @@ def compare_repair() -> None:
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--viewers", type=int, default=2000, help="of kvod and of nginx")
 parser.add_argument(
-    "--only", choices=["cost", "flash", "files", "hls", "repair"], help="one of the tables"
+    "--only", choices=["cost", "flash", "files", "hls", "dash", "repair"], help="one of the tables"
 )
 arguments = parser.parse_args()
 if arguments.only in (None, "cost"):
@@ -110,6 +117,8 @@ if arguments.only in (None, "flash"):
     compare_flash(arguments.viewers)
 if arguments.only in (None, "hls"):
     compare_hls(arguments.viewers)
+if arguments.only in (None, "dash"):
+    compare_dash(arguments.viewers // 4)  # one Python process decrypts for all of them
 if arguments.only in (None, "files"):
     read_real_files()
 if arguments.only in (None, "repair"):

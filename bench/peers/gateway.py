@@ -7,6 +7,7 @@ import random
 import re
 import resource
 import socket
+import ssl
 import subprocess
 import tempfile
 import threading
@@ -42,7 +43,7 @@ class Seen(NamedTuple):
     measured_bytes: int = 0
 
 
-def _get(line: socket.socket, path: str, keep: bool) -> tuple[bytes, int]:
+def get(line: socket.socket, path: str, keep: bool) -> tuple[bytes, int]:
     """The body if it is kept, and its length, which is 0 for a refusal."""
     head = body = b""
     with contextlib.suppress(ConnectionError):
@@ -53,7 +54,8 @@ def _get(line: socket.socket, path: str, keep: bool) -> tuple[bytes, int]:
     length = int(re.findall(rb"Content-Length: (\d+)", head)[0])
     left = length - len(body)
     while left > 0:
-        more = line.recv(left, socket.MSG_WAITALL | (0 if keep else socket.MSG_TRUNC))
+        flags = socket.MSG_WAITALL | (0 if keep else socket.MSG_TRUNC)
+        more = line.read(1 << 14) if isinstance(line, ssl.SSLSocket) else line.recv(left, flags)
         body += more if keep else b""
         left -= len(more) or left
     return body, length if head.startswith(b"HTTP/1.1 200") else 0
@@ -72,7 +74,10 @@ class Gateway:
         old = psutil.Process(self.pid)
         for thread in old.parent().threads():
             os.sched_setaffinity(thread.id, [max(os.sched_getaffinity(0))])
-        old.terminate()
+        self.restart()
+
+    def restart(self) -> None:
+        psutil.Process(self.pid).terminate()
         time.sleep(5)
         self.pid = int(self.pid_file.read_text())
 
@@ -84,14 +89,14 @@ class Gateway:
         time.sleep(max(0, start - time.monotonic()))
         with socket.create_connection(self.address) as line:
             query = f"token={token}&start={segment * SEGMENT_S:.2f}"
-            master, admitted = _get(line, f"/hls/film/index.m3u8?{query}", True)
+            master, admitted = get(line, f"/hls/film/index.m3u8?{query}", True)
             if not admitted:
                 return Seen(master.decode() or "hung up on")
             folder = re.findall(r"^(\S+)/0\.m3u8", master.decode(), re.MULTILINE)[0]
             due, stalled, measured = 0.0, False, 0
             length = admitted
             while length and time.monotonic() < end:
-                _, length = _get(line, f"/hls/film/{folder}/0-{segment}.ts", False)
+                _, length = get(line, f"/hls/film/{folder}/0-{segment}.ts", False)
                 now = time.monotonic()
                 due = due + SEGMENT_S if due else now + RESERVE_S
                 stalled |= now > due or not length
@@ -101,19 +106,19 @@ class Gateway:
 
     def cache_bytes(self) -> float:
         with socket.create_connection(self.address) as line:
-            metrics = _get(line, "/metrics", True)[0].decode()
+            metrics = get(line, "/metrics", True)[0].decode()
         return float(re.findall(r"\nkvod_gateway_cache_bytes\S* (\S+)", metrics)[0])
 
 
 @contextlib.contextmanager
-def _running() -> Iterator[Gateway]:
+def running(*ingest_options: str) -> Iterator[Gateway]:
     with tempfile.TemporaryDirectory() as folder:
         command = [str(ROOT / "build" / "kvod"), "up", "--json", "--state", folder]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as cluster:
             try:
                 assert cluster.stdout
                 gateway = Gateway(folder, json.loads(cluster.stdout.readline())["nodes"])
-                gateway.kvod("ingest", make_film(folder))
+                gateway.kvod("ingest", make_film(folder), *ingest_options)
                 yield gateway
             finally:
                 cluster.terminate()
@@ -127,7 +132,7 @@ def measure(viewers: int, spread_s: float, rush: bool = False) -> Result:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     draw = random.Random(1)
-    with _running() as gateway, ThreadPoolExecutor(viewers) as pool:
+    with running() as gateway, ThreadPoolExecutor(viewers) as pool:
         with ThreadPoolExecutor(8) as few:
             tokens = list(few.map(lambda number: gateway.kvod("token", number), range(viewers)))
         all_started = threading.Barrier(viewers)  # which takes long on a busy machine

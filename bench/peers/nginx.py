@@ -91,7 +91,7 @@ def _draw_titles(viewers: int, first: int, last: int, zipf: float) -> list[int]:
     return random.Random(1).choices(ranks, [rank**-zipf for rank in ranks], k=viewers)
 
 
-def _serving(
+def hosting(
     folder: str, name: str, port: int, site: str, **values: object
 ) -> ContextManager[Peer]:
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -109,8 +109,8 @@ def measure(
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         Path(folder, "segment").write_bytes(random.randbytes(SEGMENT_BYTES))
         with (
-            _serving(folder, "origin", ORIGIN, ORIGIN_SITE) as origin,
-            _serving(folder, "edge", EDGE, EDGE_SITE, memory=memory_s * STREAM_BYTES_PER_S) as edge,
+            hosting(folder, "origin", ORIGIN, ORIGIN_SITE) as origin,
+            hosting(folder, "edge", EDGE, EDGE_SITE, memory=memory_s * STREAM_BYTES_PER_S) as edge,
         ):
             misses, (edge_s, origin_s) = _play(titles, length_s // SEGMENT_S, edge, origin)
 
@@ -131,7 +131,7 @@ def measure_on_disk(viewers: int, films: int, zipf: float, length_s: int) -> tup
                 Path(folder, str(film), f"{number}.ts").write_bytes(segment)
         os.sync()
         for reading in UNCACHED, "":
-            with _serving(folder, "edge", EDGE, DISK_SITE, reading=reading) as edge:
+            with hosting(folder, "edge", EDGE, DISK_SITE, reading=reading) as edge:
                 served, (edge_s,) = _play(titles, segments, edge)
             figures.append(len(served) * SEGMENT_S / edge_s)
     return figures[0], figures[1]

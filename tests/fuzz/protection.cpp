@@ -28,8 +28,10 @@ bool cpix_file(Dice& dice) try {
 bool slice_headers(Dice& dice) try {
   const bool is_hevc = dice.one_in(2);
   const std::vector<Bytes> heads =
-      is_hevc ? std::vector<Bytes>{{0x42, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1}, {0x44, 1},
-                                   {0x26, 1}, {0x02, 1}}
+      is_hevc ? std::vector<Bytes>{{0x42, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1},
+                                   {0x44, 1},
+                                   {0x26, 1},
+                                   {0x02, 1}}
               : std::vector<Bytes>{{0x67, 100, 1, 1}, {0x68}, {0x65}, {0x41}};
   Bytes picture;
   for (const Bytes& head : heads) {

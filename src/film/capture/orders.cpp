@@ -70,8 +70,9 @@ void merge(const Order& other, Order& order) {
     order.set_until_ms(other.until_ms());
     order.set_stopped(other.stopped());
   }
-  if (other.has_finished_ms() && !order.has_finished_ms())
+  if (other.has_finished_ms() && !order.has_finished_ms()) {
     order.set_finished_ms(other.finished_ms());
+  }
   for (const std::uint64_t id : other.final_ids()) {
     if (std::ranges::count(order.final_ids(), id) == 0) order.add_final_ids(id);
   }

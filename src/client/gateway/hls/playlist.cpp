@@ -59,8 +59,9 @@ std::optional<Resource> parse_in_form(std::string_view file_name, Form form) {
   if (parts.size() > 1 && parts[0].starts_with(kSubtitlesName)) {
     const auto track = parse_index(parts[0].substr(kSubtitlesName.size()));
     if (!track || parts.size() > 3) return std::nullopt;
-    if (parts.size() == 2 && parts[1] == "m3u8")
+    if (parts.size() == 2 && parts[1] == "m3u8") {
       return {{Kind::kSubtitlePlaylist, *track, 0, form}};
+    }
     const auto first = parts.size() == 2 ? kWholeTrack : parse_index(parts[1]);
     if (!first || parts.back() != "vtt") return std::nullopt;
     return {{Kind::kSubtitles, *track, *first, form}};

@@ -2,6 +2,7 @@
 
 const AHEAD_S = 8;
 const KEPT_BEHIND_S = 30;
+const ROUNDING_S = 0.001;
 const LOOK_EVERY_MS = 100;
 const RETRY_MS = 1000;
 
@@ -61,9 +62,10 @@ export class Feeder {
       this.described = track;
     }
     // A segment's sound begins a little after its picture.
-    const segment = this.next ??= Math.floor(Math.max(0, now - 0.1) / this.segmentSeconds);
+    this.next = this.next ?? Math.floor(Math.max(0, now - 0.1) / this.segmentSeconds);
+    const segment = this.next;
     const from = segment * this.segmentSeconds;
-    this.hasAll = from + (this.film.grows ? this.segmentSeconds : 0) >= this.film.length;
+    this.hasAll = from + (this.film.grows ? this.segmentSeconds : 0) >= this.film.length - ROUNDING_S;
     if (this.hasAll || from > now + AHEAD_S) return sleep(LOOK_EVERY_MS);
     if (now > KEPT_BEHIND_S) await this.change(() => this.buffer.remove(0, now - KEPT_BEHIND_S));
     await this.append(this.template('media').replace('$Number$', segment), signal);

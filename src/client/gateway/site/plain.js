@@ -8,12 +8,14 @@ import { subtitleNames } from './track_names.js';
 const RETRY_MS = 2000;
 
 export class PlainPlayer {
-  static entrance = 'index.m3u8';
+  get entrance() {
+    return 'index.m3u8';
+  }
 
   constructor(token, { title, frame, rest }) {
     this.title = title;
     this.video = byId('plain');
-    this.url = `/hls/${encodeURIComponent(title.name)}/${this.constructor.entrance}?token=${encodeURIComponent(token)}`;
+    this.url = `/hls/${encodeURIComponent(title.name)}/${this.entrance}?token=${encodeURIComponent(token)}`;
     if (!this.canPlay()) {
       showProblem('This browser can play films only from an https:// address.');
       return;

@@ -8,7 +8,9 @@ import { audioNames } from './track_names.js';
 const REREAD_MS = 1000;
 
 export class ProtectedPlayer extends PlainPlayer {
-  static entrance = 'manifest.mpd';
+  get entrance() {
+    return 'manifest.mpd';
+  }
 
   canPlay() {
     return 'MediaSource' in window && 'requestMediaKeySystemAccess' in navigator;
@@ -17,9 +19,10 @@ export class ProtectedPlayer extends PlainPlayer {
   begin(text, url) {
     const { manifest, ...film } = window.readKvodManifest(text, url);
     this.film = { ...film, url };
+    this.location = film.url;
     this.folder = new URL('.', film.url);
     this.stopping = new AbortController();
-    this.play(manifest, film.url).catch((error) => this.fail(error));
+    this.play(manifest).catch((error) => this.fail(error));
   }
 
   fail(error) {
@@ -32,7 +35,7 @@ export class ProtectedPlayer extends PlainPlayer {
     this.fail(new Error('This browser cannot decode the film'));
   }
 
-  async play(manifest, url) {
+  async play(manifest) {
     const { signal } = this.stopping;
     // Each audio track has one stream of AAC, which every browser decodes.
     const sounds = [...manifest.querySelectorAll('[contentType=audio]:has([codecs^=mp4a])')];
@@ -43,8 +46,11 @@ export class ProtectedPlayer extends PlainPlayer {
     this.video.currentTime = this.film.start;
     await new Promise((resolve) => { source.onsourceopen = resolve; });
     URL.revokeObjectURL(this.video.src);
-    source.duration = this.film.length;
+    await this.feed(source, tracks, sounds, signal);
+  }
 
+  async feed(source, tracks, sounds, signal) {
+    source.duration = this.film.length;
     const feeders = tracks.map((track) => new Feeder(this.video, source, track, this.film));
     this.video.addEventListener('seeking', () => feeders.forEach((feeder) => feeder.restart()), { signal });
     if (sounds.length > 1) this.offerSounds((track) => feeders[1].restart(sounds[track]));
@@ -53,13 +59,14 @@ export class ProtectedPlayer extends PlainPlayer {
       if (this.film.length > source.duration) source.duration = this.film.length;
       if (!this.film.grows && feeders.every(({ hasAll }) => hasAll)) source.endOfStream();
     };
-    await Promise.all([this.followGrowth(url, signal), ...feeders.map((feeder) => feeder.run(signal, followEnd))]);
+    await Promise.all([this.followGrowth(signal), ...feeders.map((feeder) => feeder.run(signal, followEnd))]);
   }
 
-  async followGrowth(url, signal) {
+  async followGrowth(signal) {
     while (this.film.grows) {
       await new Promise((resolve) => { setTimeout(resolve, REREAD_MS); });
-      const { length, grows } = window.readKvodManifest(new TextDecoder().decode(await fetchBytes(url, { signal })), url);
+      const text = new TextDecoder().decode(await fetchBytes(this.location, { signal }));
+      const { length, grows } = window.readKvodManifest(text, this.location);
       Object.assign(this.film, { length, grows });
     }
   }
@@ -82,7 +89,8 @@ export class ProtectedPlayer extends PlainPlayer {
   }
 
   offerSounds(choose) {
-    this.menu = html('select', { 'aria-label': 'Audio track' }, ...audioNames(this.title).map((name) => html('option', {}, name)));
+    const options = audioNames(this.title).map((name) => html('option', {}, name));
+    this.menu = html('select', { 'aria-label': 'Audio track' }, ...options);
     this.menu.onchange = () => choose(this.menu.selectedIndex);
     this.video.after(this.menu);
   }

@@ -71,8 +71,9 @@ ContentKey read_key(Node node, std::optional<Scheme>& scheme) {
   if (const std::string name = node.attribute("commonEncryptionScheme").value(); !name.empty()) {
     if (name != "cbcs" && name != "cenc") throw Error("its scheme is neither cbcs nor cenc");
     const Scheme own = name == "cbcs" ? Scheme::kCbcs : Scheme::kCenc;
-    if (scheme.value_or(own) != own)
+    if (scheme.value_or(own) != own) {
       throw Error("a key is for {}, unlike --scheme or another", name);
+    }
     scheme = own;
   }
   ContentKey key{.id = id_in(node, "kid"),

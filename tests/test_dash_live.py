@@ -1,0 +1,47 @@
+"""DASH players, and the page by EME, on a protected programme that is being recorded."""
+
+import pytest
+
+from apps import APPS, app_in_chromium, dash_url
+from browsers import Page, chromium
+from feeds import CLOSED_GROUPS, frames_stored, free_group, listed, make_feed, on_air, order
+from harness import Cluster, wait_until
+from viewing import FPS, TITLE, token
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path / "cluster", "--recorders", 2) as running:
+        feed, url = make_feed(tmp_path, 120, CLOSED_GROUPS), f"udp://{free_group(running)}"
+        order(running, url)
+        with on_air(feed, url, wraps_after_s=5):
+            wait_until(lambda: listed(running))
+            running.kvod("titles", "protect", TITLE)
+            wait_until(lambda: frames_stored(running) > 12 * FPS)
+            yield running
+
+
+def assert_it_plays_from_the_edge_to_the_end(cluster, player):
+    stored = frames_stored(cluster)
+    assert player.watch_past(stored + FPS)[0] > 4 * FPS
+    cluster.kvod("capture", "stop", TITLE)
+    trouble = "failures.join() + (document.getElementById('problem')?.textContent ?? '')"
+    wait_until(lambda: player.run(f"return video.ended || {trouble}"))
+    assert player.run(f"return [video.played.length, {trouble}]") == [1, ""]
+    assert player.pause_and_look() == listed(cluster)["frames"] - 1
+
+
+@pytest.mark.parametrize("name", APPS)
+def test_an_app_plays_on_while_it_becomes_a_film(cluster, name):
+    with app_in_chromium(name) as app:
+        app.play(dash_url(cluster, 1) + "&start=live", reports=True)
+        assert_it_plays_from_the_edge_to_the_end(cluster, app)
+
+
+def test_the_page_plays_on_while_it_becomes_a_film(cluster, tmp_path):
+    with chromium() as driver:
+        page = Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", tmp_path)
+        page.visit(f"/#token={token(cluster, 1)}")
+        video = page.watch_video("plain")
+        page.one("#films .live").click()
+        assert_it_plays_from_the_edge_to_the_end(cluster, video)
