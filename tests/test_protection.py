@@ -72,10 +72,13 @@ def header_bytes_of_slices(film):
 
 
 X264 = "-c:v libx264 -x264-params keyint=12:scenecut=0:"
+X265 = "-c:v libx265 -x265-params log-level=none:keyint=12:scenecut=0:open-gop=0:"
 ENCODINGS = {
     "weighted": X264 + "bframes=2:b-pyramid=none:ref=4:weightp=2:slices=3:cqm=jvt",
     "pyramid": X264 + "bframes=3:b-pyramid=strict:b-adapt=0:deblock=2,-1",
     "baseline": X264 + "cabac=0:bframes=0:weightp=0:8x8dct=0:no-deblock=1:slice-max-mbs=4",
+    "hevc": X265 + "bframes=2:b-pyramid=0:weightb=1:slices=2:ctu=16",
+    "plain-hevc": X265 + "bframes=0:wpp=0:sao=0:temporal-mvp=0:deblock=1,1:scaling-list=default",
 }
 
 

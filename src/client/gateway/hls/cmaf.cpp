@@ -4,6 +4,7 @@
 #include "film/media/mp4/track.h"
 #include "film/media/ts/demuxer.h"
 #include "film/media/ts/muxer.h"
+#include "film/media/ts/video_codec.h"
 
 namespace kvod::gateway::hls::cmaf {
 namespace {
@@ -40,8 +41,7 @@ mp4::Track track_of(const Title& title, AVCodecID codec, int timescale) {
 
 // In these ticks a frame's length is exact, so no film drifts from its manifest.
 mp4::Track picture_track(const Title& title) {
-  const bool is_hevc = title.video.codec == VideoCodec::kHevc;
-  return track_of(title, is_hevc ? AV_CODEC_ID_HEVC : AV_CODEC_ID_H264, title.timeline.rate_num);
+  return track_of(title, ts::codec_id_of(title.video.codec), title.timeline.rate_num);
 }
 
 Bytes write_pictures(const Title& title, BlockIndex block, const Units& pictures,

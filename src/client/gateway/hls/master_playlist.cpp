@@ -75,8 +75,8 @@ class MasterPlaylist {
     text += subtitles() + captions() + variant(Sound::kAac);
     if (title_.audio_streams() > title_.audio_tracks.size()) text += variant(Sound::kOriginal);
     return text + fmt::format("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\"{},{}\n",
-                              1000 * peak_kbps(title_, kbps_, kKeyFrames), codec_string(title_.video),
-                              size_and_range_of(title_.video),
+                              1000 * peak_kbps(title_, kbps_, kKeyFrames),
+                              codec_string(title_.video), size_and_range_of(title_.video),
                               uri_attribute({Resource::Kind::kPlaylist, kKeyFrames}));
   }
 
@@ -121,8 +121,8 @@ class MasterPlaylist {
     const bool has_group = title_.audio_streams() > (form_.is_mp4() ? 0 : 1);
     return fmt::format(
         "{}#EXT-X-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\",FRAME-RATE={:.3f}{}{}{}{}\n{}\n",
-        has_group ? members : "", 1000 * peak_kbps(title_, kbps_, kMainRendition), absl::StrJoin(codecs, ","),
-        1 / title_.timeline.time_of(1), size_and_range_of(title_.video),
+        has_group ? members : "", 1000 * peak_kbps(title_, kbps_, kMainRendition),
+        absl::StrJoin(codecs, ","), 1 / title_.timeline.time_of(1), size_and_range_of(title_.video),
         has_group ? fmt::format(",AUDIO=\"{}\"", group) : "",
         subtitles().empty() ? "" : ",SUBTITLES=\"text\"",
         captions().empty() ? "" : ",CLOSED-CAPTIONS=\"cc\"",
