@@ -28,7 +28,7 @@ Hidden pictures are decoded 4 ticks apart. With 1, FFmpeg warned of a discontinu
 
 | Question | Options | Choice, and why |
 |---|---|---|
-| x265's open groups (CRA) | Keep those that decode alone; encode them | Encode them. A CRA picture goes on numbering from the pictures before it, which after a jump are others |
+| x265's open groups (CRA) | Keep those that decode alone; encode them | Keep those with no leading pictures, marked as broken links (BLA), which changes one byte of each slice. Left as it is, a CRA picture goes on numbering from the pictures before it, which after a jump are others |
 | Light levels | Trust the master to repeat them; pass them to x265; write the two SEI messages ourselves | Ourselves. One piece of code then serves kept, encoded and shrunken pictures, and levels that only the container has |
 | A master that must be encoded anyway | Always HEVC; only if asked; if `max_bitrate_kbps` is over one stream | The last, and `--codec` overrules it. An operator who changes nothing gets titles that all boxes play, unless the master itself fits |
 | Who refuses | The box, from the description; the node, from what the box says | The node. A box of 3.0.0 says nothing, which means HD H.264 in one stream, so there is one path |
@@ -41,5 +41,6 @@ Hidden pictures are decoded 4 ticks apart. With 1, FFmpeg warned of a discontinu
 - Apple's players take HEVC only in fragmented MP4, and none was tried.
 - `CODECS` names the highest level that such pictures may have, and not the stream's own.
 - HDR10+ is lost in an encoding or a shrunken scan picture, and Dolby Vision always.
+- H.264 has no such flag, so H.264 in 4K still starts inside a group with uncompressed pictures, of 12 MB each.
 - A recording is always H.264.
 - Renditions would let one film serve old and new boxes. `Asset` already holds the rate and the pictures' traits, so an edition needs only a list of them.

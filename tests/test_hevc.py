@@ -1,13 +1,14 @@
 """HEVC, 4K, 10 bits and HDR reach a player as the master has them."""
 
 import os
+import struct
 import urllib.request
 
 import pytest
 
 from film_checks import ffmpeg, picture_checksums
 from harness import Cluster
-from known_films import AAC, counter, make, numbers, pictures, tones
+from known_films import AAC, boxes_grown, counter, make, numbers, pictures, tones
 from players import CableBox, hls_url, rtsp_url, save_place
 from viewing import TITLE, Watcher, runs_of
 
@@ -117,18 +118,34 @@ def test_a_scan_costs_no_more_than_play_and_keeps_the_tags(bench):
 
 
 def test_open_groups_are_encoded_again_with_nothing_else_lost(bench):
-    film = make(bench / "a.mp4", *counter(2, size=SIZE), *PQ, *x265(f"keyint=25:{LIGHT}"))
+    film = make(bench / "a.mp4", *counter(2, size=SIZE), *PQ,
+                *x265(f"keyint=24:bframes=3:b-adapt=0:{LIGHT}"))
     held = bench.ingest(film)
     assert (bench.printed["work"], bench.listed()["codec"]) == ("transcoded", "hevc")
     assert numbers(held) == list(range(50)) and tags(held) == tags(film)
     assert bench.named("--codec h264") and not bench.named("tone-mapped")
 
 
-def test_eight_bits_from_a_transport_stream_resume_exactly(bench):
-    film = make(bench / "a.ts", *counter(3, more=",noise=alls=9:allf=t"), *x265(CLOSED))
+@pytest.mark.parametrize("groups", [CLOSED, "keyint=25:scenecut=0:bframes=3:b-adapt=0"])
+def test_eight_bits_from_a_transport_stream_start_and_jump_exactly(bench, groups):
+    film = make(bench / "a.ts", *counter(12, more=",noise=alls=9:allf=t"), *x265(groups))
     bench.ingest(film)
-    bench.cluster.kvod("watch", bench.folder.name, "--start", 31, "--output", bench / "seen.ts")
-    assert frames_of(film, bench / "seen.ts") == list(range(31, 75))
+    viewer = Watcher(bench.cluster, 5, bench / "seen.ts", "--start", 31, title=bench.folder.name)
+    viewer.press("jump 262", "playing")
+    assert viewer.process.wait(60) == 0
+    before, after = runs_of(frames_of(film, bench / "seen.ts"))
+    assert (before.start, after) == (31, range(262, 300))
+
+
+def test_light_levels_that_only_the_container_has_are_written_into_the_pictures(bench):
+    display = struct.pack(">I4s8H2I", 32, b"mdcv", 13250, 34500, 7500, 3000, 34000, 16000, 15635,
+                          16450, 10_000_000, 1)
+    (bench / "a.mp4").write_bytes(boxes_grown(
+        make(bench / "plain.mp4", *counter(2), *PQ, *x265(CLOSED)).read_bytes(),
+        (b"moov", b"trak", b"mdia", b"minf", b"stbl", b"stsd", b"hev1"),
+        display + struct.pack(">I4s2H", 12, b"clli", 1000, 400)))
+    stated = make(bench / "stated.mp4", *counter(2), *PQ, *x265(f"{CLOSED}:{LIGHT}"))
+    assert tags(bench.ingest(bench / "a.mp4")) == tags(stated)
 
 
 def test_the_operator_may_have_it_made_for_every_box(bench):

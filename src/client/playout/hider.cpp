@@ -150,7 +150,7 @@ void Hider::write_slice(Bytes& out, ByteView nal, bool shown) const {
     return value;
   };
   const bool is_first = copy_bits(1) != 0;
-  if (ts::hevc_type_of(nal) >= HevcNal::kFirstRandomAccess) copy_bits(1);
+  if (ts::hevc_type_of(nal) >= HevcNal::kBrokenLink) copy_bits(1);
   const std::uint32_t id = in.golomb();
   slice.golomb(id);
   require(parameters_.contains(id) && address_bits_.contains(parameters_.at(id).sequence));

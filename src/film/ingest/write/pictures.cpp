@@ -7,6 +7,7 @@
 #include "film/ingest/write/converter.h"
 #include "film/ingest/write/encoder.h"
 #include "film/ingest/write/picture_filters.h"
+#include "film/media/ts/nal.h"
 #include "film/media/ts/slate.h"
 #include "film/media/ts/video_codec.h"
 
@@ -31,6 +32,16 @@ av::Owned<AVCodecContext> open_for(const Recipe& recipe, const char* preset,
   encoder->time_base = av_inv_q(encoder->framerate);
   ts::open_encoder(*encoder, {{"preset", preset}, {"crf", "20"}}, parameters);
   return encoder;
+}
+
+// x265 begins even a group that needs no other with a clean random access picture. Marked as a
+// broken link, that decodes the same, whichever group came before it.
+void break_link(Bytes& hevc_picture) {
+  for (ByteView nal = ts::next_nal(hevc_picture); !nal.empty(); nal = ts::next_nal(nal)) {
+    if (ts::hevc_type_of(nal) != ts::HevcNal::kCleanAccess) continue;
+    hevc_picture[hevc_picture.size() - nal.size()] =
+        raw(ts::HevcNal::kBrokenLink) << 1 | (nal[0] & 1);
+  }
 }
 
 class CopiedPictures : public Pictures {
@@ -86,6 +97,7 @@ class CopiedPictures : public Pictures {
     require(av_bsf_send_packet(filter_.get(), &packet) >= 0 &&
             av_bsf_receive_packet(filter_.get(), &packet) >= 0);
     Bytes picture = av::to_bytes(packet);
+    if (recipe_.codec == VideoCodec::kHevc && block_.empty()) break_link(picture);
     // These are the film's first parameter sets. If it has changed them, the check will say so.
     if (const auto traits = ts::traits_of(picture, recipe_.codec); traits.idr && !traits.sps) {
       const AVCodecParameters& header = *filter_->par_out;

@@ -53,7 +53,7 @@ NalKind h264_kind_of(ByteView nal) {
 // which after a jump are others.
 NalKind hevc_kind_of(ByteView nal) {
   const HevcNal type = hevc_type_of(nal);
-  if (type == HevcNal::kIdr || type == HevcNal::kIdrWithLeading) return NalKind::kIdrSlice;
+  if (type >= HevcNal::kBrokenLink && type <= HevcNal::kIdr) return NalKind::kIdrSlice;
   if (type < HevcNal::kVps) return NalKind::kSlice;
   return type == HevcNal::kSps   ? NalKind::kSps
          : type == HevcNal::kPps ? NalKind::kPps

@@ -35,7 +35,7 @@ std::vector<Frame> unwrap_block(ByteView plaintext);
 
 // What an access unit holds.
 struct PictureTraits {
-  bool idr = false;
+  bool idr = false;  // or in HEVC a broken link, which also begins afresh
   bool sps = false;
   bool pps = false;
 

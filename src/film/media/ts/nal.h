@@ -35,9 +35,9 @@ inline Bytes contents_of(ByteView nal) {
 
 // ITU-T H.265, table 7-1. All below kVps are slices.
 enum class HevcNal : std::uint8_t {
-  kFirstRandomAccess = 16,
-  kIdrWithLeading = 19,
+  kBrokenLink = 16,  // the first of those at which a decoder can begin
   kIdr = 20,
+  kCleanAccess = 21,
   kVps = 32,
   kSps = 33,
   kPps = 34,
