@@ -35,6 +35,11 @@ Hidden pictures are decoded 4 ticks apart. With 1, FFmpeg warned of a discontinu
 | The code for a box of 3.0.0 | A new one; `NOT_ALLOWED` | `NOT_ALLOWED`, with the reason. It takes a code that it does not know for "try later" |
 | The web page | Ask WebCodecs; refuse HEVC | Refuse it. Debian's Chromium has no HEVC, so the other path could not be tested |
 
+## A slate made the gateway look full
+
+After a block of a 4K title was dropped on purpose, the gateway refused the next newcomer, twice running. HLS's slate has the film's size, and x265 took 4 s of a gateway's thread
+for two such pictures with x264's settings. HEVC needs only one, and with the largest coding units it takes about 0.3 s, once for each size.
+
 ## Left
 
 - Hidden pictures were tried only on FFmpeg's decoder, and on no television's.

@@ -50,7 +50,7 @@ Bytes encode_silence(ts::SoundFormat format) {
                                           : av::to_bytes(*packet);
 }
 
-// Neighboring key frames must differ in their idr_pic_id, which x264 alternates.
+// Neighboring key frames of H.264 must differ in their idr_pic_id, which x264 alternates.
 std::array<Bytes, 2> encode_slate(const VideoTraits& like, const PictureShape& shape) {
   const av::Owned<AVCodecContext> encoder = ts::make_encoder(like.codec);
   const av::Owned<AVFrame> frame = ts::draw_slate(shape.width, shape.height, like);
@@ -66,21 +66,22 @@ std::array<Bytes, 2> encode_slate(const VideoTraits& like, const PictureShape& s
   encoder->sample_aspect_ratio = {shape.pixel_aspect.first, shape.pixel_aspect.second};
   encoder->time_base = {1, 25};
   encoder->thread_count = 1;
-  ts::open_encoder(*encoder, {{"preset", "veryfast"}, {"tune", "zerolatency"}, {"forced-idr", "1"}},
-                   "bframes=0");
+  // A gateway's thread waits for this, and x265 takes seconds over 4K unless it searches little.
+  const bool hevc = like.codec == VideoCodec::kHevc;
+  const char* for_hevc =
+      std::min(shape.width, shape.height) >= 64 ? "qp=24:rd=1:ctu=64:min-cu-size=32" : "qp=24";
+  ts::open_encoder(*encoder, {{"preset", hevc ? "ultrafast" : "veryfast"}, {"tune", "zerolatency"}},
+                   hevc ? for_hevc : "keyint=1");
 
-  // With groups of one picture, x265 would name a profile that few decoders take.
-  frame->pict_type = AV_PICTURE_TYPE_I;
   const av::Owned<AVPacket> packet(av_packet_alloc());
-  std::array<Bytes, 2> pictures;
-  frame->pts = 0;
-  for (Bytes& picture : pictures) {
+  const auto encode = [&](int number) {
+    frame->pts = number;
     av::check(avcodec_send_frame(encoder.get(), frame.get()), "encode the slate");
     av::check(avcodec_receive_packet(encoder.get(), packet.get()), "encode the slate");
-    picture = av::to_bytes(*packet);
-    ++frame->pts;
-  }
-  return pictures;
+    return av::to_bytes(*packet);
+  };
+  const Bytes first = encode(0);
+  return {first, hevc ? first : encode(1)};
 }
 
 }  // namespace
