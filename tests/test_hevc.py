@@ -1,5 +1,7 @@
 """HEVC, 4K, 10 bits and HDR reach a player as the master has them."""
 
+import contextlib
+import json
 import os
 import struct
 import urllib.request
@@ -9,8 +11,8 @@ import pytest
 from film_checks import ffmpeg, picture_checksums
 from harness import Cluster
 from known_films import AAC, boxes_grown, counter, make, numbers, pictures, tones
-from players import CableBox, hls_url, rtsp_url, save_place
-from viewing import TITLE, Watcher, runs_of
+from players import CableBox, PageSocket, hls_url, rtsp_url, save_place
+from viewing import TITLE, Watcher, runs_of, token
 
 # `HEVC_SIZE=3840x2160` tries the same at full size, which takes some minutes.
 SIZE = os.environ.get("HEVC_SIZE", "1936x200")
@@ -100,6 +102,13 @@ def test_rtsp_resumes_inside_a_group(cluster, master, tmp_path):
            tmp_path / "whole.ts")
     assert frames_of(master, tmp_path / "whole.ts") == list(range(left_at, 350))
     assert tags(tmp_path / "whole.ts") == tags(master)
+
+
+def test_the_web_page_is_told_at_the_opening_that_it_cannot_play_it(cluster, master):
+    with contextlib.closing(PageSocket(cluster)) as page:
+        page.send(json.dumps({"token": token(cluster, 6), "title": TITLE, "frame": 0}))
+        notice = page.receive()
+    assert (notice["event"], notice["may_pass"]) == ("refused", False) and "HEVC" in notice["text"]
 
 
 def test_a_scan_costs_no_more_than_play_and_keeps_the_tags(bench):
