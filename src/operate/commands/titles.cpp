@@ -311,11 +311,8 @@ void add_titles(CLI::App& app) {
         !changed ? catalog.read() : directory_of(*purge ? std::vector<Title>() : *changed, catalog);
     const std::vector<Title> listed = changed ? *changed : list_by_name(directory);
     const CopyReports reports(cluster, catalog, directory);
-    if (*json) {
-      print_titles_json(listed, reports, cluster.budgets.bitrate_kbps);
-    } else {
-      print_table(listed, reports);
-    }
+    *json ? print_titles_json(listed, reports, cluster.budgets.bitrate_kbps)
+          : print_table(listed, reports);
     for (const std::string& refusal : refusals) fmt::print(stderr, "kvod: {}\n", refusal);
     if (!refusals.empty()) throw CLI::RuntimeError(1);
   });
