@@ -57,6 +57,8 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A simulator with processors](a-simulator-with-processors.md)
 - [Types for rates and lengths](types-for-rates-and-lengths.md)
 - [A rate for each title](a-rate-for-each-title.md)
+- [Slow lines and short queues](slow-lines.md)
+- [A budget for each service group](service-groups.md)
 - [HEVC, 4K and HDR](hevc-and-hdr.md)
 - [A street goes dark](a-street-goes-dark.md)
 

@@ -95,6 +95,7 @@ class Box::Impl {
     inquiry_.reset();
     if (title.size() > kMaxTitleBytes) return refuse(now, Refusal::kNoSuchTitle, "no such title");
     give_up_at_ = to_time(to_seconds(now) + options_.patience);
+    opened_at_ = now;
     first_frame_ = frame;
     opening_ = opening;
     reopening_ = std::move(reopening);
@@ -254,6 +255,7 @@ class Box::Impl {
     Playback::Setup setup{random_.next() | 1, std::move(title), first_frame_, give_up_at_,
                           possible_date(description.date_ms())};
     setup.opening = opening_;
+    setup.opened_at = opened_at_;
     if (saves_earlier()) setup.last_save_id = earlier_.back().last_id();
     if (reopening_.title != TitleId{}) {
       if (setup.title.id != reopening_.title) return;
@@ -279,6 +281,7 @@ class Box::Impl {
   Listing listing_;
   Random random_;
   Time now_;
+  Time opened_at_;
   Time give_up_at_;  // on the opening
   std::optional<FrameIndex> first_frame_;
   Opening opening_{};

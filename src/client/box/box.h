@@ -53,8 +53,11 @@ struct Options {
   bool passes_film_on_clear = false;
   // All the time for which the owner's clock has stood still. Null if it never does.
   std::function<Duration()> time_asleep = time_suspended;
-  std::optional<Rate> line;  // what its line carries, if that is more than the usual 8 streams
-  VideoSupport video;        // a title that needs more is refused at the opening
+  VideoSupport video;  // a title that needs more is refused at the opening
+  // What its line carries and what may wait for that line, in whole Ethernet frames. Nodes pace the
+  // box to these. With 0 they assume 8 times the cluster's bit rate, and 64 KB.
+  std::uint32_t line_kbps = 0;
+  std::uint32_t queue_kb = 0;
 };
 
 // How a viewing goes on in a new session, in this box or in another with the same screen's token.

@@ -112,6 +112,8 @@ Refusal refusal_of(wire::RefusalCode code) {
       return Refusal::kTokenRejected;
     case wire::CANNOT_PLAY:
       return Refusal::kCannotPlay;
+    case wire::LINE_TOO_SLOW:
+      return Refusal::kLineTooSlow;
     case wire::BLOCKED:
       return Refusal::kBlocked;
     case wire::DISPLACED:

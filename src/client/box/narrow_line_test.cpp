@@ -14,7 +14,7 @@ class NarrowLine : public Field {
     home.box.open(now, "film", 2000 * crowd_.size());
   }
   // Returns the least that the node's capacity came to.
-  double congest_crowd() {
+  double congest_crowd(std::size_t node = 0) {
     run(10s);
     for (Home* home : crowd_) {
       home->line_queue = 20ms;
@@ -22,9 +22,9 @@ class NarrowLine : public Field {
         return is_film(datagram) && loss(from, datagram);
       };
     }
-    double least = to_streams(nodes[0].status().budget);
+    double least = to_streams(nodes[node].status().budget);
     for (int second = 0; second < 10; ++second, run(1s)) {
-      least = std::min(least, to_streams(nodes[0].status().capacity));
+      least = std::min(least, to_streams(nodes[node].status().capacity));
     }
     return least;
   }
@@ -51,8 +51,27 @@ TEST_F(NarrowLine, OfOneHouseholdIsNotThoughItsNodeHasNoOtherViewer) {
   EXPECT_EQ(congest_crowd(), to_streams(nodes[0].status().budget));
 }
 
-// An open bug: the few whose echoes are prompt are outvoted, as boxes that lie must be.
-TEST_F(NarrowLine, ExpectedToFailOfAStreetThatHasMostOfTheViewersIsNotEither) {
+class NarrowStreet : public NarrowLine, public testing::WithParamInterface<int> {};
+
+TEST_P(NarrowStreet, IsNotTakenForTheNodesLinkHoweverFewViewersAreElsewhere) {
+  const ServiceGroup street{
+      .name = "street", .subnets = {{0x0A050000, 24}}, .streams = from_streams(40)};
+  const std::size_t node = nodes.size();
+  add_node("lone", 100, {street});
+  run(500ms);
+  for (int neighbors = 0; neighbors < GetParam(); ++neighbors) watch(options(node));
+  for (std::uint32_t home = 1; home <= 14; ++home) {
+    join_crowd(options(node), {0x0A050000 + home, 1});
+  }
+  EXPECT_EQ(congest_crowd(node), 100);
+  EXPECT_EQ(nodes[node].status().service_groups.at(0).quality.sessions, 14);
+}
+
+INSTANTIATE_TEST_SUITE_P(With, NarrowStreet, testing::Values(0, 1, 2, 6));
+
+// The few whose echoes are prompt are outvoted, as boxes that lie must be, unless the cluster file
+// says that the others share a link.
+TEST_F(NarrowLine, ExpectedToFailOfAStreetThatTheClusterFileLeavesOutIsNotEither) {
   for (int neighbors = 0; neighbors < 2; ++neighbors) watch(options());
   for (std::uint32_t home = 1; home <= 14; ++home) join_crowd(options(), {0x0A050000 + home, 1});
   const double least = congest_crowd();

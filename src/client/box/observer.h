@@ -90,6 +90,7 @@ enum class Refusal : std::uint8_t {
   kDisplaced,      // a reconnection: a later viewing has the screen
   kGrantEnded,     // a reconnection: the viewing has ended
   kCannotPlay,     // the title is beyond Options::video or Options::buffer
+  kLineTooSlow,    // for this title, by Options::line_kbps
 };
 
 // What the viewer gets, in the order in which it happens. Unless Options::every_frame is set,

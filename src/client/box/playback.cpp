@@ -64,6 +64,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       give_up_at_(setup.give_up_at),
       began_ms_(setup.began_ms),
       now_(now) {
+  opened_at_ = setup.opened_at;
   if (setup.frame) {
     ask_admission(now, *setup.frame);
   } else {
@@ -509,9 +510,9 @@ wire::Want Playback::make_want() const {
   // Another box may be reading its groups for it, and it borrows only within its window.
   want.set_no_prefetch(options_.borrows);
   want.set_memory_s(static_cast<float>(memory_for(title_, options_)));
-  if (options_.line > sharing::kUsualLine) {
-    want.set_line_streams(static_cast<float>(to_streams(*options_.line)));
-  }
+  want.set_start_ms(start_ms_);
+  want.set_line_kbps(options_.line_kbps);
+  want.set_queue_kb(options_.queue_kb);
   if (playout_.stalls() + playout_.gap_frames() + breaker_.trips() > 0) {
     *want.mutable_harm() = harm();
     *want.mutable_harm_counted() = harm_counted_;

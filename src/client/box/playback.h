@@ -30,6 +30,7 @@ class Playback {
     std::string ticket;  // the grant of a viewing that goes on
     Opening opening{};
     std::uint64_t last_save_id = 0;
+    Time opened_at{};
   };
 
   // It begins at the first node of `hub`.
@@ -188,7 +189,9 @@ class Playback {
   std::optional<Time> player_played_at_;
   PlayerFigures player_figures_;
   wire::LineRecord line_;
-  wire::Harm harm_counted_;  // a node has answered since it was told
+  Time opened_at_;
+  std::uint32_t start_ms_ = 0;  // as in Want
+  wire::Harm harm_counted_;     // a node has answered since it was told
 
   Time may_fetch_at_{};
   Time next_save_{};  // the first is due as soon as there is a place

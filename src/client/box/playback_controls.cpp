@@ -174,6 +174,7 @@ std::uint32_t Playback::demand(Time now) {
 void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
   auto& [command, number] = entry;
   current_number_ = number;
+  if (start_ms_ == 0) start_ms_ = 1 + (now - opened_at_) / std::chrono::milliseconds(1);
   if (command.id == 0 && playout_.phase() == Phase::kHeld) return playout_.go_on(now);
   const bool comes_back = command.automatic && playout_.phase() == Phase::kInterrupted;
   const bool alone = viewer_may_have_left(now);

@@ -29,8 +29,12 @@ inline Loss loses(double share) {
 class Node final : public access::test::Host {
  public:
   Node(Cluster& cluster, std::uint32_t id, store::MemoryStore& store, const std::string& hub,
-       double streams)
-      : Host(cluster, {0x0A030001 + id, 1}), id_(id), streams_(streams), memory_(store) {
+       double streams, std::vector<ServiceGroup> service_groups)
+      : Host(cluster, {0x0A030001 + id, 1}),
+        id_(id),
+        streams_(streams),
+        service_groups_(std::move(service_groups)),
+        memory_(store) {
     cluster.directory.access_nodes[AccessId{id}] = {address, {0xEF010001 + id, 1}, hub};
     start();
   }
@@ -48,7 +52,8 @@ class Node final : public access::test::Host {
                                  .groups = {{0xEF020000 + 1000 * id_, 1}, 100},
                                  .cluster_key = cluster.keys.cluster,
                                  .token_key = cluster.keys.billing,
-                                 .seed = 100 + id_},
+                                 .seed = 100 + id_,
+                                 .service_groups = service_groups_},
                   cluster.directory, *this, *store_);
     endpoint = &*logic;
   }
@@ -71,6 +76,7 @@ class Node final : public access::test::Host {
  private:
   std::uint32_t id_;
   double streams_;
+  std::vector<ServiceGroup> service_groups_;
   store::MemoryStore& memory_;
   std::optional<store::MemoryStore::Client> store_;
 };
@@ -172,8 +178,9 @@ class Field : public testing::Test, public Cluster {
     run(500ms);
   }
 
-  Node& add_node(const std::string& hub = "", double streams = 100) {
-    return nodes.emplace_back(*this, nodes.size(), store_, hub, streams);
+  Node& add_node(const std::string& hub = "", double streams = 100,
+                 std::vector<ServiceGroup> service_groups = {}) {
+    return nodes.emplace_back(*this, nodes.size(), store_, hub, streams, std::move(service_groups));
   }
 
   // It falls silent, and the cluster forgets it.

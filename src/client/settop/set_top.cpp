@@ -28,7 +28,9 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .waits_at_end = options.waits_at_end,
           .takes_no_newcomer = options.takes_no_newcomer,
           .passes_film_on_clear = options.passes_film_on_clear,
-          .video = options.video};
+          .video = options.video,
+          .line_kbps = options.line_kbps,
+          .queue_kb = options.queue_kb};
 }
 
 std::unique_ptr<wire::Network> emulate(const std::optional<line::Impairment>& impairment,

@@ -18,6 +18,8 @@ class SetTop {
     auth::Token token;
     std::optional<std::uint32_t> home;     // its access node; by default the subscriber decides
     std::optional<line::Impairment> line;  // emulated, in both directions
+    std::uint32_t line_kbps = 0;           // these two are as in box::Options
+    std::uint32_t queue_kb = 0;
     std::optional<box::Decoder> decoder;
     bool owner_names_place = false;
     bool owner_proves_play = false;

@@ -41,4 +41,14 @@ void check_budget(const history::Usage& usage, const history::Facts& facts, Verd
   }
 }
 
+void check_budget(const history::ServiceGroupLoad& load, const history::Facts& facts,
+                  Verdict& verdict) {
+  const std::vector<double>& budgets = facts.cluster.service_groups;
+  const double budget = load.group < std::ssize(budgets) ? budgets[load.group] : 0;
+  const std::string who = fmt::format("service group {}", load.group);
+  if (const auto what = excess(who, load.streams, budget, "streams")) {
+    verdict.add({Promise::kBudget, load.t, {}, {}, *what});
+  }
+}
+
 }  // namespace kvod::lab

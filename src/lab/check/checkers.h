@@ -20,5 +20,7 @@ void check_durability(const history::Session& session, std::span<const history::
 
 void check_budget(const history::Session& session, const history::Facts& facts, Findings& findings);
 void check_budget(const history::Usage& usage, const history::Facts& facts, Verdict& verdict);
+void check_budget(const history::ServiceGroupLoad& load, const history::Facts& facts,
+                  Verdict& verdict);
 
 }  // namespace kvod::lab

@@ -20,8 +20,8 @@ void append(std::vector<Item>& to, const std::vector<Item>& from) {
 
 void note_load(const Session& session, Rate rate, bool newcomer, Evidence& evidence) {
   if (newcomer && session.admitted) {
-    evidence.newcomers.push_back(
-        {session.admitted_at(), session.viewer, session.admitted->node, session.open.title});
+    evidence.newcomers.push_back({session.admitted_at(), session.viewer, session.admitted->node,
+                                  session.open.title, session.open.service_group});
   }
   if (session.admitted) {
     // A history does not say whether the node heard a goodbye, and it keeps room for a box that
@@ -29,6 +29,7 @@ void note_load(const Session& session, Rate rate, bool newcomer, Evidence& evide
     evidence.stays.push_back(stay_of(session.admitted_at(), session.ended_at,
                                      session.admitted->node, rate, session.open.multicast,
                                      session.closed != Close::Reason::kEnd));
+    evidence.stays.back().service_group = session.open.service_group;
   }
   for (const Residence& residence : session.residences) {
     evidence.nodes.insert({Role::kAccess, residence.node});
@@ -93,6 +94,7 @@ void Evidence::merge(const Evidence& other) {
   append(faults, other.faults);
   append(stints, other.stints);
   append(stays, other.stays);
+  append(loads, other.loads);
   append(standstills, other.standstills);
   for (const auto& [node, seconds] : other.readings) {
     readings[node].insert(seconds.begin(), seconds.end());
@@ -105,7 +107,10 @@ void Evidence::merge(const Evidence& other) {
 
 Evidence examine(const Recording& recording, const std::optional<Facts>& facts,
                  const std::function<void(std::span<const Session>)>& also) {
-  Evidence evidence{.faults = recording.faults};
+  Evidence evidence{.faults = recording.faults, .loads = recording.loads};
+  for (const ServiceGroupLoad& load : recording.loads) {
+    if (facts) check_budget(load, *facts, evidence.verdict);
+  }
   for (const auto& [viewer, lines] : recording.viewers) {
     const std::vector<Session> sessions =
         sessions_of(viewer, lines, facts ? facts->duration : recording.last_t);

@@ -37,6 +37,7 @@ struct Suspicion {
   std::vector<int> nodes;  // that the viewer was on from shortly before, the latest last
   std::optional<std::uint64_t> title_id;
   Seconds last_effect = 0;  // before it began, or the admission
+  std::optional<int> service_group;
 };
 
 struct Admission {
@@ -44,6 +45,7 @@ struct Admission {
   history::ViewerNumber viewer = 0;
   int node = 0;
   std::string title;
+  std::optional<int> service_group;
 };
 
 // A claim on a hub, or on the servers.
@@ -52,6 +54,7 @@ struct Stay {
   Seconds until = 0;
   int node = 0;
   double streams = 0;
+  std::optional<int> service_group;
 };
 
 // What a node did in one second.
@@ -79,6 +82,7 @@ struct Evidence {
   std::vector<Stay> stays;  // of sessions, as if each shared nothing and its line were lossy
   // For which a server keeps more than it sends: scans, and any pauses that are not in the stints.
   std::vector<Stay> standstills;
+  std::vector<history::ServiceGroupLoad> loads;
 
   const Reading* reading(NodeName node, int second) const;
   void note(const history::Usage& usage);

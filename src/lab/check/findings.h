@@ -49,7 +49,8 @@ class Findings {
          session_.open.title,
          session_.nodes_during(from - kFailoverLimit, until),
          session_.open.title_id,
-         next == session_.stretches.begin() ? from : std::prev(next)->from});
+         next == session_.stretches.begin() ? from : std::prev(next)->from,
+         session_.open.service_group});
   }
 
  private:

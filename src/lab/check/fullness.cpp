@@ -48,6 +48,37 @@ Fullness::Fullness(const Evidence& evidence, const history::Facts& facts,
   std::map<int, std::vector<Stay>> by_hub;
   for (const Stay& stay : evidence.stays) by_hub[facts.cluster.hub_of(stay.node)].push_back(stay);
   for (const auto& [hub, stays] : by_hub) alone_[hub] = streams_by_second(stays, facts.duration);
+  for (int group = 0; group < std::ssize(facts.cluster.service_groups); ++group) {
+    groups_.push_back(streams_of_group(group));
+  }
+}
+
+Fullness::GroupStreams Fullness::streams_of_group(int group) const {
+  const auto of_group = [group]<typename Item>(const std::vector<Item>& all) {
+    std::vector<Item> some;
+    std::ranges::copy_if(all, std::back_inserter(some),
+                         [group](const Item& item) { return item.service_group == group; });
+    return some;
+  };
+  GroupStreams streams{.alone = streams_by_second(of_group(evidence_.stays), facts_.duration)};
+  if (evidence_.stints.empty()) return streams;
+  streams.shared = streams_by_second(
+      shared_demand(of_group(evidence_.stints), facts_.cluster).on_plant, facts_.duration);
+  for (const history::ServiceGroupLoad& load : evidence_.loads) {
+    if (load.group != group || load.t < 0 || load.t > facts_.duration) continue;
+    double& shared = streams.shared[static_cast<std::size_t>(load.t)];
+    shared = std::max(shared, load.streams);
+  }
+  return streams;
+}
+
+double Fullness::of_service_group(For whom, int second, int group) const {
+  if (group >= std::ssize(groups_) || second < 0 || second >= std::ssize(standing_)) {
+    return kUnknown;
+  }
+  const auto& [alone, shared] = groups_[group];
+  const double streams = whom == For::kCommand && !shared.empty() ? shared[second] : alone[second];
+  return streams / usable_of(facts_.cluster.service_groups[group]);
 }
 
 bool Fullness::is_failing(NodeName node, int second) const {

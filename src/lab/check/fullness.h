@@ -21,8 +21,18 @@ class Fullness {
   // through that node, with room left for one failure unless one lasts. kUnknown if the history
   // does not say.
   double at(For whom, int second, int node, const std::vector<int>& holders) const;
+  // The same for one service group, which needs no room for a failure.
+  double of_service_group(For whom, int second, int group) const;
 
  private:
+  // By second.
+  struct GroupStreams {
+    std::vector<double> alone;
+    std::vector<double>
+        shared;  // or as many as it carried, if more. Empty if the history does not say
+  };
+
+  GroupStreams streams_of_group(int group) const;
   bool is_failing(NodeName node, int second) const;
   double of_hub(For whom, int second, int node) const;
   double of_buffer(int second, int node) const;
@@ -35,6 +45,7 @@ class Fullness {
   std::map<int, std::vector<double>> shared_;  // those of a node's, if the history says
   double largest_ = 1;                         // the streams of the largest title
   std::vector<double> standing_;               // the servers' streams for viewers who pause or scan
+  std::vector<GroupStreams> groups_;
 };
 
 }  // namespace kvod::lab

@@ -193,9 +193,11 @@ class Judge {
           blame(suspicion, newcomer->t - kQueueLimit - kFailoverLimit, newcomer->t)) {
         continue;
       }
+      const bool for_group = group_fullness(suspicion, static_cast<int>(newcomer->t)) >= kFull;
+      if (for_group && newcomer->service_group != suspicion.service_group) continue;
       const std::vector<int>* theirs = holders_of(newcomer->title);
-      const bool for_node =
-          holders == nullptr || theirs == nullptr || was_full(node, static_cast<int>(newcomer->t));
+      const bool for_node = holders == nullptr || theirs == nullptr || for_group ||
+                            was_full(node, static_cast<int>(newcomer->t));
       if (for_node ? newcomer->node == node : std::ranges::is_permutation(*holders, *theirs)) {
         return fmt::format(", yet viewer {} was admitted at {:.3f} s", newcomer->viewer,
                            newcomer->t);
@@ -216,11 +218,21 @@ class Judge {
              });
     };
     const std::vector<int>* holders = holders_of(suspicion.title);
-    return holders != nullptr &&
-           std::ranges::all_of(suspicion.nodes,
-                               [&](int node) { return has_room({Role::kAccess, node}); }) &&
-           std::ranges::any_of(*holders,
-                               [&](int server) { return has_room({Role::kServer, server}); });
+    return holders != nullptr && group_fullness(suspicion, second) < kFull &&
+           std::ranges::all_of(
+               suspicion.nodes, [&](int node) { return has_room({Role::kAccess, node}); }) &&
+           std::ranges::any_of(
+               *holders, [&](int server) { return has_room({Role::kServer, server}); });
+  }
+
+  static Fullness::For who_asks(const Suspicion& suspicion) {
+    return suspicion.test == Suspicion::Test::kIfFarFromFull ? Fullness::For::kNewcomer
+                                                             : Fullness::For::kCommand;
+  }
+
+  double group_fullness(const Suspicion& suspicion, int second) const {
+    if (!suspicion.service_group || !fullness_) return 0;
+    return fullness_->of_service_group(who_asks(suspicion), second, *suspicion.service_group);
   }
 
   double fullness(const Suspicion& suspicion, int node, int second) const {
@@ -229,9 +241,9 @@ class Judge {
     const bool refilling = std::ranges::any_of(outages_, [&](const Outage& outage) {
       return outage.until <= second && second < film_back_at(outage, suspicion);
     });
-    const auto whom = suspicion.test == Suspicion::Test::kIfFarFromFull ? Fullness::For::kNewcomer
-                                                                        : Fullness::For::kCommand;
-    return refilling ? Fullness::kUnknown : fullness_->at(whom, second, node, *holders);
+    if (refilling) return Fullness::kUnknown;
+    return std::max(fullness_->at(who_asks(suspicion), second, node, *holders),
+                    group_fullness(suspicion, second));
   }
 
   std::optional<std::string> needless_wait(const Suspicion& suspicion) const {

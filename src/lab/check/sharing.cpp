@@ -22,8 +22,9 @@ constexpr Seconds kBoxKeepsForItself = 4;
 // What is allowed, in multiples of a title's rate.
 constexpr double kForACompany = 2;
 constexpr double kForTheUnsteady = 4;
-constexpr double kMargin = 1.25;  // some stretches of film are heavier than others
-constexpr double kToSpare = 2;    // streams
+constexpr double kLineToMerge = 2.625;  // a merging box takes two streams, and their repair
+constexpr double kMargin = 1.25;        // some stretches of film are heavier than others
+constexpr double kToSpare = 2;          // streams
 
 // Ends a viewer's last stint, and begins the next as a copy of it.
 Stint& split(std::vector<Stint>& stints, Seconds t) {
@@ -128,11 +129,14 @@ std::vector<Stint> stints_of(const Session& session, const Facts& facts) {
       session.box ? session.box->memory.value_or(cluster.box_buffer) : cluster.box_buffer;
   const Seconds reach =
       std::clamp((from_stream_seconds(memory) / rate - kBoxKeepsForItself) / 2, 0.0, kTogether);
+  const double line = session.open.line_streams.value_or(line::kUsualLineStreams);
+  const bool can_merge = session.open.multicast && line >= kLineToMerge * to_streams(rate);
   std::vector<Stint> whole{{.from = session.admitted_at(),
                             .until = session.ended_at,
                             .title = session.open.title,
-                            .reach = session.open.multicast ? reach : 0,
-                            .rate = rate}};
+                            .reach = can_merge ? reach : 0,
+                            .rate = rate,
+                            .service_group = session.open.service_group}};
   for (const Stretch& stretch : session.stretches) add_stretch(session, stretch, whole);
 
   std::vector<Stint> stints;

@@ -25,6 +25,7 @@ struct Stint {
   Seconds phase = 0;       // the film's position less the clock
   Seconds reach = 0;       // how far behind another it may be and still be together on the plant
   Rate rate = kOneStream;  // of the title
+  std::optional<int> service_group;
 };
 
 std::vector<Stint> stints_of(const history::Session& session, const history::Facts& facts);

@@ -27,9 +27,11 @@ class BoxLine final : public EmulatedPort {
 
  private:
   wire::Arrivals arrive(const Offer& offer) override {
-    return inbound_.carry(line::Batch::of(offer));
+    return inbound_.carry(line::Batch::of(offer), offer.group);
   }
-  void arrive_unwanted(const Offer& offer) override { inbound_.occupy(line::Batch::of(offer)); }
+  void arrive_unwanted(const Offer& offer) override {
+    inbound_.occupy(line::Batch::of(offer), offer.group);
+  }
 
   line::Line inbound_;
   line::Line outbound_;

@@ -30,6 +30,8 @@ struct Open {
   bool lies = false;     // to its node, which then owes it nothing
   bool verifies = true;  // every byte; otherwise only each packet's header, order and time
   std::optional<FrameIndex> live_frame;  // that was on the air, if it begins at the live edge
+  std::optional<double> line_streams;    // what its line carries, if that is not the usual
+  std::optional<int> service_group;
 };
 
 struct Admitted {
@@ -153,6 +155,13 @@ struct Usage {
   // An access node's longest turn so far, if that came in this second. It is reckoned from a count
   // of the work, since a simulated processor takes no time.
   double turn_ms = 0;
+};
+
+// The film that a service group's link was offered in the second that starts at `t`.
+struct ServiceGroupLoad {
+  Seconds t = 0;
+  int group = 0;
+  double streams = 0;
 };
 
 }  // namespace kvod::lab::history

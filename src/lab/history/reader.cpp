@@ -91,11 +91,17 @@ class Fields {
   simdjson::dom::object object_;
 };
 
+int read_service_group(const Fields& line) {
+  return static_cast<int>(line.within<std::int64_t>("service_group", 0, 1 << 20));
+}
+
 Open read_open(const Fields& line) {
   Open open{line.text("title"), line.frame_or_null()};
   open.line_loss = line.find<double>("line_loss").value_or(0);
   open.round_trip = line.find<double>("round_trip_ms").value_or(0) / 1000;
   open.multicast = line.find<bool>("multicast").value_or(true);
+  open.line_streams = line.find<double>("line_streams");
+  if (line.has("service_group")) open.service_group = read_service_group(line);
   open.lies = line.find<bool>("lies").value_or(false);
   open.verifies = line.find<bool>("verifies").value_or(true);
   open.title_id = line.find<std::uint64_t>("title_id");
@@ -189,6 +195,8 @@ void add_line(const Fields& line, Recording& recording) {
     }
   } else if (name == "usage") {
     recording.usage.push_back(read_usage(t, line));
+  } else if (name == "load") {
+    recording.loads.push_back({t, read_service_group(line), line.get<double>("streams")});
   } else if (name == "fault" || name == "healed") {
     recording.faults.push_back({t, name == "healed", line.text("kind"), line.node("target"),
                                 parse_role(line.text("from")), read_refills(line)});

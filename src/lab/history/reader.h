@@ -15,6 +15,7 @@ struct Recording {
   std::vector<Fault> faults;
   std::vector<Usage> usage;
   Seconds last_t = 0;
+  std::vector<ServiceGroupLoad> loads;
 };
 
 // Unknown events and fields are passed over. Throws UsageError, with the line's number, for

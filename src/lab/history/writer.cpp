@@ -29,6 +29,8 @@ class Fields {
         or_null(open.frame), open.line_loss);
     add(R"(,"round_trip_ms":{:.6g})", open.round_trip * 1000);
     if (!open.multicast) add(R"(,"multicast":false)");
+    if (open.line_streams) add(R"(,"line_streams":{})", *open.line_streams);
+    if (open.service_group) add(R"(,"service_group":{})", *open.service_group);
     if (open.lies) add(R"(,"lies":true)");
     if (!open.verifies) add(R"(,"verifies":false)");
     if (open.title_id) add(R"(,"title_id":{})", *open.title_id);
@@ -142,6 +144,13 @@ void Writer::write(const Usage& usage) {
     fields.add(R"(,"merges":{},"merges_failed":{},"merge_s":[{:.3f}])", usage.merges,
                usage.merges_failed, fmt::join(usage.merge_times, ","));
   }
+  end_line();
+}
+
+void Writer::write(const ServiceGroupLoad& load) {
+  Fields(line_).add(
+      R"({{"t":{:.6f},"viewer":null,"event":"load","service_group":{},"streams":{:.4f})", load.t,
+      load.group, load.streams);
   end_line();
 }
 

@@ -18,6 +18,7 @@ class Writer {
   void write(Seconds t, ViewerNumber viewer, const Event& event);
   void write(const Fault& fault);
   void write(const Usage& usage);
+  void write(const ServiceGroupLoad& load);
   void flush();  // call it before the file is read
 
  private:

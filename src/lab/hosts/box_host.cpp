@@ -12,6 +12,7 @@
 #include "lab/emulator/box_line.h"
 #include "lab/hosts/run_clock.h"
 #include "lab/hosts/tool.h"
+#include "lab/viewer/streets.h"
 #include "operate/cluster/credentials.h"
 
 namespace kvod::lab {
@@ -37,10 +38,9 @@ Seconds cpu_time() { return static_cast<Seconds>(std::clock()) / CLOCKS_PER_SEC;
 bool keeps_beacons(const line::Impairment& line) { return line.loss <= 0.02 && line.burst <= 1; }
 
 struct SeatedBox {
-  SeatedBox(io::Udp& udp, std::uint32_t ip, Stage& stage, SeatIndex seat)
-      : port(udp, {ip, 0}),
-        line(udp.loop(), port, line_to_box(stage.audience, seat),
-             line_from_box(stage.audience, seat)),
+  SeatedBox(io::Udp& udp, std::uint32_t ip, Stage& stage, Streets& streets, SeatIndex seat)
+      : port(udp, {streets.ip_of(seat).value_or(ip), 0}),
+        line(udp.loop(), port, streets.line_to(seat), line_from_box(stage.audience, seat)),
         viewer(stage, seat, line, line.inbound()) {
     port.drive_among_many(viewer);
     port.prefetch_by([this](Footprint& inlet, Footprint& endpoint) {
@@ -86,7 +86,7 @@ class Host {
                                        .relays = cluster.relays(),
                                        .own_ip = ip});
     for (const SeatIndex seat : seats) {
-      boxes_.emplace_back(*udp_, ip, stage_, seat);
+      boxes_.emplace_back(*udp_, ip, stage_, streets_, seat);
     }
   }
 
@@ -99,6 +99,7 @@ class Host {
 
     const Time now = io::Loop::now();
     for (SeatedBox& box : boxes_) box.viewer.finish(now);
+    streets_.write_loads(history_);
     history_.flush();
     return now >= end_;
   }
@@ -126,6 +127,7 @@ class Host {
   media::GeneratedCatalog films_;
   history::Writer history_;
   Stage stage_;
+  Streets streets_{stage_.audience, stage_.origin};
   Time end_;
   io::Loop loop_;
   std::optional<io::Udp> udp_;
@@ -142,9 +144,15 @@ class Host {
 std::vector<SeatIndex> Slice::seats(const Audience& audience) const {
   std::vector<SeatIndex> all(audience.seats());
   std::iota(all.begin(), all.end(), 0);
+  // The boxes of a service group share one emulated link, and so one host.
+  std::vector<SeatIndex> own;
+  std::erase_if(all, [&](SeatIndex seat) {
+    const std::optional<int> group = audience.spec_of(seat).service_group;
+    if (group && *group % count == index) own.push_back(seat);
+    return group.has_value();
+  });
   std::ranges::stable_sort(all, {}, [&](SeatIndex seat) { return audience.home_of(seat); });
   const std::size_t blocks = count * (1 + all.size() / (count * kMostNeighbors));
-  std::vector<SeatIndex> own;
   for (std::size_t block = index; block < blocks; block += count) {
     own.insert(own.end(), all.begin() + all.size() * block / blocks,
                all.begin() + all.size() * (block + 1) / blocks);

@@ -6,6 +6,7 @@
 
 #include "base/config/table.h"
 #include "base/io/socket.h"
+#include "lab/scenario/service_group_map.h"
 #include "service/flash/folder/track_folder.h"
 
 namespace kvod::lab {
@@ -106,6 +107,7 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
   deal(cluster::Role::kAccess, machines.access, spec.access_nodes);
   deal(cluster::Role::kRelay, machines.relays, machines.relays.size());
   cluster.lanes = spec.lanes;
+  cluster.service_groups = ServiceGroupMap(scenario).groups();
   wake_less_if_thin(cluster);
   return cluster;
 }

@@ -6,6 +6,7 @@ namespace kvod::line {
 
 Impairment read_impairment(config::Table table, Impairment base) {
   constexpr double kLongestMs = 10'000;
+  constexpr double kSlowestLineStreams = 0.05;
   constexpr double kFastestLineStreams = 24;  // that a node will use
   const Impairment read{
       .loss = table.number("loss", 0, 1, base.loss),
@@ -20,7 +21,7 @@ Impairment read_impairment(config::Table table, Impairment base) {
       .queue_kb = table.number("queue_kb", 2, 1e6, base.queue_kb),
       .multicast = table.boolean("multicast", base.multicast),
       .line_streams =
-          table.number("line_streams", kUsualLineStreams, kFastestLineStreams, base.line_streams),
+          table.number("line_streams", kSlowestLineStreams, kFastestLineStreams, base.line_streams),
   };
   table.finish();
   return read;

@@ -69,15 +69,16 @@ Line::Line(const Impairment& impairment, Random random, std::optional<Queue> que
       impairment_(impairment),
       queue_(std::move(queue)) {}
 
-Batch Line::occupy(const Batch& batch) {
+Batch Line::occupy(const Batch& batch, std::optional<Address> multicast) {
   if (!queue_) return batch;
-  const Batch passed = queue_->pass(batch);
+  const Batch passed =
+      queue_->pass(shared_link_ != nullptr ? shared_link_->pass(batch, multicast) : batch);
   overruns_ += std::popcount(batch.datagrams & ~passed.datagrams);
   return passed;
 }
 
-wire::Arrivals Line::carry(const Batch& batch) {
-  const Batch passed = occupy(batch);
+wire::Arrivals Line::carry(const Batch& batch, std::optional<Address> multicast) {
+  const Batch passed = occupy(batch, multicast);
   const std::size_t count = std::bit_width(passed.datagrams);
   const Mask alive = passed.datagrams & ~lost_.next(count);
   const Mask late = alive & reordered_.next(count);

@@ -9,6 +9,7 @@
 #include "base/core/time.h"
 #include "lab/line/impairment.h"
 #include "lab/line/queue.h"
+#include "lab/line/service_group_link.h"
 
 // A seeded model of a bad line, with no I/O. It decides the fate of up to 64 datagrams at a time,
 // and costs a draw for each one struck rather than for each one carried.
@@ -59,9 +60,11 @@ class Line {
   Line(const Impairment& impairment, Random random, std::optional<Queue> queue = {});
 
   // A datagram that is lost is in no arrival. The others arrive as the last of them does.
-  wire::Arrivals carry(const Batch& batch);
+  wire::Arrivals carry(const Batch& batch, std::optional<Address> multicast = {});
   // For a group that has been left: it takes its room in the queue, and nothing more.
-  Batch occupy(const Batch& batch);
+  Batch occupy(const Batch& batch, std::optional<Address> multicast = {});
+  // All that it carries first crosses that link, whose drops count as its own overruns.
+  void put_behind(ServiceGroupLink& link) { shared_link_ = &link; }
 
   void outline(Footprint& footprint) const {
     if (queue_) queue_->outline(footprint);
@@ -77,6 +80,7 @@ class Line {
   Strikes duplicated_;
   Impairment impairment_;
   std::optional<Queue> queue_;
+  ServiceGroupLink* shared_link_ = nullptr;
   std::uint64_t overruns_ = 0;
 };
 

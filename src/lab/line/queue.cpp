@@ -9,14 +9,14 @@ namespace kvod::line {
 namespace {
 
 constexpr double kMegabit = 125'000;
+constexpr double kLinkOverBudget = 1.15;
 constexpr std::size_t kRemembered = 32;
 constexpr Seconds kRounding = 1e-8;
 
 // A queue holds whole Ethernet frames, as the kernel's do, but the rates are of payload.
-double payload_in(double kb) {
-  constexpr double kFrame = wire::kMaxDatagram + 42;
-  return kb * 1024 * wire::kMaxPayload / kFrame;
-}
+double payload_in(double kb) { return kb * 1024 * wire::kMaxPayload / wire::kMaxFrame; }
+
+Queue of_link(double rate) { return {rate, std::max(0.01, payload_in(kLeastLinkQueueKb) / rate)}; }
 
 }  // namespace
 
@@ -25,13 +25,17 @@ Queue::Queue(double payload_per_s, Seconds longest_wait)
       longest_wait_(std::max(longest_wait, wire::kMaxDatagram / payload_per_s_) + kRounding) {}
 
 Queue Queue::of_box(double stream_bytes_per_s, double queue_kb, double line_streams) {
-  const double rate = std::max(line_streams * stream_bytes_per_s, kMegabit);
+  const double rate =
+      std::max(line_streams * stream_bytes_per_s, line_streams < kUsualLineStreams ? 0 : kMegabit);
   return {rate, payload_in(queue_kb) / rate};
 }
 
 Queue Queue::of_node(double budget_bytes_per_s) {
-  const double rate = 1.15 * budget_bytes_per_s + 10 * kMegabit;
-  return {rate, std::max(0.01, payload_in(kLeastLinkQueueKb) / rate)};
+  return of_link(kLinkOverBudget * budget_bytes_per_s + 10 * kMegabit);
+}
+
+Queue Queue::of_service_group(double budget_bytes_per_s) {
+  return of_link(kLinkOverBudget * budget_bytes_per_s);
 }
 
 Batch Queue::pass(Batch batch) {

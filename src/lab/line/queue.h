@@ -28,6 +28,7 @@ struct Batch {
   std::size_t payload() const {
     return media && bytes > wire::kHeaderBytes ? bytes - wire::kHeaderBytes : bytes;
   }
+  bool operator==(const Batch&) const = default;
 };
 
 // A rate, behind a queue that drops at its tail.
@@ -36,11 +37,13 @@ class Queue {
   // It always has room for one packet.
   Queue(double payload_per_s, Seconds longest_wait);
 
-  // 8 streams, and at least 1 Mbit/s.
+  // A line of the usual 8 streams or more carries at least 1 Mbit/s.
   static Queue of_box(double stream_bytes_per_s, double queue_kb,
                       double line_streams = kUsualLineStreams);
   // 1.15 times the budget, and 10 Mbit/s more.
   static Queue of_node(double budget_bytes_per_s);
+  // 1.15 times the budget.
+  static Queue of_service_group(double budget_bytes_per_s);
 
   // Those that fit, and when they leave. A busy host reads its sockets out of turn, so a batch may
   // be older than the last few dozen; it meets the queue as that was when it really came.

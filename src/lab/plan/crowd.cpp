@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "lab/audience/live.h"
+#include "service/sharing/line_fit.h"
 
 namespace kvod::lab::plan {
 
@@ -128,6 +129,11 @@ void Crowd::act(Nodes& nodes, Viewer& viewer, Seconds now) {
   };
   switch (action.kind) {
     case Action::Kind::kOpen:
+      if (from_streams(viewer.seat.spec().plant.line_streams) <
+          sharing::least_line_for(title_of(viewer).rate)) {
+        report_.tally.sessions_refused += std::uint64_t{report_.tally.measures(now)};
+        return viewer.seat.refused(now);
+      }
       return open(nodes, viewer, action.seconds, Standing::kNewcomer, now);
     case Action::Kind::kPause:
       return command(nodes, viewer, {Mode::kPause, here, 0}, now);
@@ -168,14 +174,17 @@ Seconds Crowd::memory_of(const Viewer& viewer) const {
 sharing::Box Crowd::box_of(const Viewer& viewer, int node, Seconds now) const {
   const line::Impairment& line = viewer.seat.spec().plant;
   const int home = viewer.seat.visit().home;
+  const std::optional<int> group = viewer.seat.spec().service_group;
   const double loss = line.loss + line.shared_loss;
   const double packets =
       (now - viewer.known_since) * plant_.packets_per_s() * to_streams(title_of(viewer).rate);
   return {.buffer = bytes_in(memory_of(viewer), title_of(viewer).rate),
           .line = from_streams(line.line_streams),
-          .hears_groups = line.multicast,
+          .hears_groups = line.multicast && sharing::most_groups_on(from_streams(line.line_streams),
+                                                                    title_of(viewer).rate) > 0,
           .home = node == home ? std::nullopt : std::optional(AccessId(home)),
-          .repair_share = capacity::repair_share(packets * loss / (1 - loss), packets)};
+          .repair_share = capacity::repair_share(packets * loss / (1 - loss), packets),
+          .service_group = group ? &service_groups_.groups()[*group] : nullptr};
 }
 
 // A real box speaks every two seconds, but what is known of its line soon stops changing.
@@ -244,7 +253,8 @@ void Crowd::set_motion(Viewer& viewer, const Motion& motion, Seconds now) {
 }
 
 Docket::Party Crowd::party_of(const Viewer& viewer) const {
-  return {viewer.seat.visit().viewer, viewer.node, title_of(viewer)};
+  return {viewer.seat.visit().viewer, viewer.node, title_of(viewer),
+          viewer.seat.spec().service_group};
 }
 
 void Crowd::tell_open(Nodes& nodes, Viewer& viewer, int node, Standing standing,

@@ -8,6 +8,7 @@
 #include "lab/plan/box_contents.h"
 #include "lab/plan/docket.h"
 #include "lab/plan/nodes.h"
+#include "lab/scenario/service_group_map.h"
 
 namespace kvod::lab::plan {
 
@@ -113,6 +114,7 @@ class Crowd {
   void set_timer(Viewer& viewer);
 
   const Audience& audience_;
+  ServiceGroupMap service_groups_{audience_.scenario()};
   Report& report_;
   Docket& docket_;
   Overhead core_;

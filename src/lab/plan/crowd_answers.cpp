@@ -69,6 +69,8 @@ bool Crowd::jumps_the_queue(const Nodes& nodes, const Viewer& newcomer, Seconds 
   return std::any_of(waiting_.begin(), waiting_.lower_bound({now - kLongestFairWait, nullptr}),
                      [&](const auto& command) {
                        const Viewer& other = *command.second;
+                       const std::optional<int> group = other.seat.spec().service_group;
+                       if (group && group != newcomer.seat.spec().service_group) return false;
                        return (node_full && other.node == newcomer.node) ||
                               nodes.share_a_server(title_of(other).id, title_of(newcomer).id);
                      });

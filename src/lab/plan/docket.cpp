@@ -8,6 +8,7 @@ namespace kvod::lab::plan {
 void Docket::watched(const Party& party, bool hears_groups, Seconds from, Seconds until) {
   evidence_.stays.push_back(
       stay_of(from, until, party.node, party.title.rate, hears_groups, false));
+  evidence_.stays.back().service_group = party.service_group;
 }
 
 void Docket::stood_still(Rate rate, Seconds from, Seconds until) {
@@ -32,7 +33,8 @@ void Docket::suspect(Suspicion::Test test, const Party& party, Seconds from, Sec
        .violation = {Promise::kRefusal, from, party.viewer, {}, std::move(what)},
        .until = until,
        .title = party.title.name,
-       .nodes = {party.node}});
+       .nodes = {party.node},
+       .service_group = party.service_group});
 }
 
 // A long night has a million of these, which matter only if something is in doubt.

@@ -13,6 +13,7 @@ class Docket {
     history::ViewerNumber viewer = 0;
     int node = 0;
     const Title& title;
+    std::optional<int> service_group;
   };
 
   void watched(const Party& party, bool hears_groups, Seconds from, Seconds until);

@@ -22,6 +22,7 @@ Digest digest_of(const std::filesystem::path& dir, const std::optional<history::
       for (const history::Session& session : sessions) measure(session, part.tally);
     });
     for (const history::Usage& usage : recording.usage) part.tally.add(usage);
+    for (const history::ServiceGroupLoad& load : recording.loads) part.tally.add(load);
     const std::scoped_lock lock(mutex);
     whole.merge(part);
   });

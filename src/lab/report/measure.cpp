@@ -114,7 +114,10 @@ void measure_nodes(const Session& session, Tally& tally) {
 }  // namespace
 
 void measure(const Session& session, Tally& tally) {
-  if (session.refused && tally.measures(session.ended_at)) ++tally.sessions_refused;
+  if (session.refused && tally.measures(session.ended_at)) {
+    ++tally.sessions_refused;
+    if (const auto group = session.open.service_group) ++tally.refused_by_service_group[*group];
+  }
   if (session.admitted) tally.viewers.add_level(session.admitted_at(), session.ended_at);
   if (session.box) tally.line_overruns += session.box->line_overruns;
   measure_waits(session, tally);

@@ -104,6 +104,17 @@ void add_playback(const Report& report, Json& json) {
   json["save_ms"] = from_boxes(quantiles(tally.save_ms));
 }
 
+Json service_groups_of(const Report& report) {
+  auto peaks = report.tally.peak_by_service_group;
+  auto refused = report.tally.refused_by_service_group;
+  Json groups = Json::array();
+  for (int group = 0; group < std::ssize(report.facts.cluster.service_groups); ++group) {
+    groups.push_back({{"streams_peak", report.has_boxes() ? Json(rounded(peaks[group])) : Json()},
+                      {"sessions_refused", refused[group]}});
+  }
+  return groups;
+}
+
 Json json_of(const Purchase& purchase) {
   return {{"server_streams", rounded(purchase.server_streams)},
           {"servers", purchase.servers},
@@ -135,6 +146,7 @@ Json report_json(const Report& report) {
                {"sessions_refused", report.tally.sessions_refused},
                {"moves", report.tally.moves}};
   add_streams(report, json);
+  json["service_groups"] = service_groups_of(report);
   add_multicast(report, json);
   add_playback(report, json);
   json.update(verdict_json(report.verdict));

@@ -35,6 +35,12 @@ void Tally::add(const history::Usage& usage) {
   for (const Seconds time : usage.merge_times) merge_s.add(time);
 }
 
+void Tally::add(const history::ServiceGroupLoad& load) {
+  if (!measures(load.t)) return;
+  double& peak = peak_by_service_group[load.group];
+  peak = std::max(peak, load.streams);
+}
+
 void Tally::merge(const Tally& other) {
   for (const auto series :
        {&Tally::viewers, &Tally::server_streams, &Tally::interaction_streams, &Tally::plant_streams,
@@ -58,6 +64,12 @@ void Tally::merge(const Tally& other) {
   departures.insert(departures.end(), other.departures.begin(), other.departures.end());
   for (const auto& [node, joins] : other.plant_joins) plant_joins[node] += joins;
   plant_groups_peak = std::max(plant_groups_peak, other.plant_groups_peak);
+  for (const auto& [group, count] : other.refused_by_service_group) {
+    refused_by_service_group[group] += count;
+  }
+  for (const auto& [group, peak] : other.peak_by_service_group) {
+    peak_by_service_group[group] = std::max(peak_by_service_group[group], peak);
+  }
   interrupted += other.interrupted;
   flash_written += other.flash_written;
   if (other.scan_fps_min) add_scan(*other.scan_fps_min);

@@ -42,6 +42,9 @@ struct Tally {
   std::vector<Departure> departures;         // over the whole run; the faults are not known yet
   std::map<int, std::uint64_t> plant_joins;  // by boxes, of each access node's groups
 
+  std::map<int, std::uint64_t> refused_by_service_group;
+  std::map<int, double> peak_by_service_group;  // in streams
+
   // Kept by add(Usage).
   Series server_streams;
   Series interaction_streams;
@@ -65,6 +68,7 @@ struct Tally {
   // Of the frames presented, those whose every byte was checked.
   double verified_share() const;
   void add(const history::Usage& usage);
+  void add(const history::ServiceGroupLoad& load);
   void add_scan(double fps);
   void merge(const Tally& other);
 };

@@ -4,6 +4,7 @@
 
 #include "lab/hosts/layout.h"
 #include "lab/hosts/tool.h"
+#include "lab/scenario/service_group_map.h"
 
 namespace kvod::lab {
 namespace {
@@ -59,6 +60,7 @@ std::vector<std::string> Firewall::hosts_of(Role role) const {
   std::vector<std::string> hosts;
   if (role == Role::kBoxes) {
     for (const std::uint32_t ip : box_ips_) hosts.push_back(Address{ip}.host());
+    hosts.push_back(ServiceGroupMap::kAllAddresses.to_string());
   } else {
     for (const cluster::Node& node : cluster_.all(cluster_role(role))) {
       hosts.push_back(node.address.host());

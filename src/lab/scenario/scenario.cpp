@@ -4,6 +4,7 @@
 
 #include "base/core/error.h"
 #include "lab/scenario/sections.h"
+#include "lab/scenario/service_group_map.h"
 #include "lab/scenario/settings.h"
 
 namespace kvod::lab {
@@ -30,6 +31,7 @@ ClusterSpec read_cluster(Table table) {
           table.number("box_buffer_s", kLeastBoxBuffer, kMostBoxBuffer, friday.box_buffer),
       .flash = table.number("flash_s", 0, 1e10, friday.flash),
   };
+  cluster.service_groups = table.numbers("service_groups", 1, 1e6);
   if (table.has("lanes")) cluster.lanes = static_cast<int>(table.integer("lanes", 0, 64));
   if (table.has("cpu_speed")) cluster.cpu_speed = table.number("cpu_speed", 0.001, 1000);
   if (table.has("hub_size")) {
@@ -138,6 +140,7 @@ Scenario read_scenario(toml::table document, const std::vector<std::string>& set
     scenario.audiences.push_back(read_audience(std::move(audience), scenario));
   }
   require_room_for_a_lead(table, scenario);
+  const ServiceGroupMap refuses_groups_across_hubs(scenario);
   for (Table& event : table.tables("event")) {
     scenario.events.push_back(read_event(std::move(event), scenario));
   }

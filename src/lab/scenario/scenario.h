@@ -41,6 +41,7 @@ struct ClusterSpec {
   int hub_size = 0;                 // 0: all the access nodes are one hub
   std::optional<int> lanes;         // of each server and access node; absent: as its budget needs
   std::optional<double> cpu_speed;  // of each simulated node; absent: infinite
+  std::vector<double> service_groups;  // the streams that each carries
 
   // Boxes reach only the nodes that are in the same hub as their home.
   int hub_of(int access_node) const { return hub_size > 0 ? access_node / hub_size : 0; }
@@ -91,6 +92,7 @@ struct AudienceSpec {
   Draw start_at;
   bool replace = false;
   std::vector<int> nodes;  // never empty
+  std::optional<int> service_group;
   double quit_share = 0;
   Draw quit_after;
   line::Impairment plant;             // the network's, with this audience's own keys laid over it

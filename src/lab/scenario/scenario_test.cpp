@@ -23,9 +23,9 @@ TEST(Scenario, ReadsEveryFileThatComesWithIt) {
 TEST(Scenario, DefaultsAreThoseOfFridayNight) {
   const auto defaults = [](const Scenario& of) {
     const auto& [servers, nodes, server_streams, node_streams, buffer, box, flash, hub, lanes,
-                 speed] = of.cluster;
+                 speed, groups] = of.cluster;
     return std::tuple(servers, nodes, server_streams, node_streams, buffer, box, flash, hub, lanes,
-                      speed, of.catalog.titles, of.catalog.shortest, of.catalog.longest,
+                      speed, groups, of.catalog.titles, of.catalog.shortest, of.catalog.longest,
                       of.catalog.bitrate_kbps, of.catalog.fps, of.network.core, of.network.plant);
   };
   EXPECT_EQ(defaults(parse_scenario(kLeast)),
@@ -119,7 +119,7 @@ TEST(Scenario, NamesTheKeyOfEachMistake) {
       {"catalog.rates=[1, 0]", "catalog.rates:"},
       {"catalog.rates=[nan]", "catalog.rates:"},
       {"catalog.rates=[3.1]", "catalog.rates:"},
-      {"network.plant.line_streams=4", "network.plant.line_streams:"},
+      {"network.plant.line_streams=0", "network.plant.line_streams:"},
       {"network.core.line_streams=16", "network.core.line_streams:"},
       {"catalog.fps=5", "catalog.fps:"},
       {"catalog.bitrate_kbps=1", "catalog.bitrate_kbps"},

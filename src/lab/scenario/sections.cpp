@@ -257,6 +257,11 @@ AudienceSpec read_audience(Table table, const Scenario& scenario) {
   }
   audience.replace = table.boolean("replace", false);
   audience.nodes = read_homes(table, scenario.cluster.access_nodes);
+  if (table.has("service_group")) {
+    const auto groups = std::ssize(scenario.cluster.service_groups);
+    if (groups == 0) table.reject("service_group", "needs cluster.service_groups");
+    audience.service_group = static_cast<int>(table.integer("service_group", 0, groups - 1));
+  }
   Table quit = table.table("quit");
   if (table.has("quit")) {
     audience.quit_share = quit.number("share", 0, 1);

@@ -63,7 +63,7 @@ void Port::dispatch(Address to, const std::shared_ptr<const Parcel>& parcel) {
          depart(line::Batch::at_once(now, count, parcel->bytes_each(), media), role)) {
       if (batch.datagrams == 0 || (role && receiver == nullptr)) continue;
       auto go = [this, to, receiver, flight = Flight{parcel, first, batch}] {
-        receiver != nullptr ? carry(*receiver, flight, false) : fan_out(to, flight);
+        receiver != nullptr ? carry(*receiver, flight, {}) : fan_out(to, flight);
       };
       to_boxes&& batch.from > now ? fabric_.scheduler_.at(batch.from, std::move(go)) : go();
     }
@@ -76,8 +76,8 @@ void Port::fan_out(Address group, const Flight& flight) {
   const Time now = fabric_.scheduler_.now();
   for (const auto& [member, source, membership] : members->second) {
     if (source.ip != address_.ip || !membership.flows(now)) continue;
-    membership.is_wanted(now) ? carry(*member, flight, true)
-                              : member->arrive_unwanted(flight.batch);
+    membership.is_wanted(now) ? carry(*member, flight, group)
+                              : member->arrive_unwanted(flight.batch, group);
   }
 }
 
@@ -87,8 +87,8 @@ Host& Port::reader_of(const Parcel& parcel) {
   return lane ? host_.thread(*lane) : host_;
 }
 
-void Port::carry(Port& receiver, const Flight& flight, bool multicast) {
-  for (const auto& [at, datagrams] : receiver.arrive(flight.batch, role_, multicast)) {
+void Port::carry(Port& receiver, const Flight& flight, std::optional<Address> group) {
+  for (const auto& [at, datagrams] : receiver.arrive(flight.batch, role_, group)) {
     fabric_.scheduler_.at(
         at, [&receiver, parcel = flight.parcel, first = flight.first, arriving = datagrams] {
           Host& reader = receiver.reader_of(*parcel);

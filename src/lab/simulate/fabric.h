@@ -62,8 +62,9 @@ class Port : public wire::Network {
 
   // `to` is absent for multicast.
   virtual Departures depart(const line::Batch& batch, std::optional<Role> to) = 0;
-  virtual wire::Arrivals arrive(const line::Batch& batch, Role from, bool multicast) = 0;
-  virtual void arrive_unwanted(const line::Batch& /*batch*/) {}
+  virtual wire::Arrivals arrive(const line::Batch& batch, Role from,
+                                std::optional<Address> group) = 0;
+  virtual void arrive_unwanted(const line::Batch& /*batch*/, Address /*group*/) {}
   virtual const line::Impairment& impairment() const = 0;
 
  private:
@@ -89,7 +90,7 @@ class Port : public wire::Network {
   Host& reader_of(const Parcel& parcel);
   void dispatch(Address to, const std::shared_ptr<const Parcel>& parcel);
   void fan_out(Address group, const Flight& flight);
-  void carry(Port& receiver, const Flight& flight, bool multicast);
+  void carry(Port& receiver, const Flight& flight, std::optional<Address> group);
   std::vector<Fabric::Member>::iterator place_in(Address group);
 
   Fabric& fabric_;
@@ -120,8 +121,9 @@ class NodePort final : public Port {
   Departures depart(const line::Batch& batch, std::optional<Role> to) override {
     return {link_.send(batch, to)};
   }
-  wire::Arrivals arrive(const line::Batch& batch, Role from, bool multicast) override {
-    return link_.hear(batch, from, multicast);
+  wire::Arrivals arrive(const line::Batch& batch, Role from,
+                        std::optional<Address> group) override {
+    return link_.hear(batch, from, group.has_value());
   }
   const line::Impairment& impairment() const override { return link_.core(); }
 
@@ -140,10 +142,13 @@ class BoxPort final : public Port {
 
  private:
   Departures depart(const line::Batch& batch, std::optional<Role> to) override;
-  wire::Arrivals arrive(const line::Batch& batch, Role /*from*/, bool /*multicast*/) override {
-    return inbound_.carry(batch);
+  wire::Arrivals arrive(const line::Batch& batch, Role /*from*/,
+                        std::optional<Address> group) override {
+    return inbound_.carry(batch, group);
   }
-  void arrive_unwanted(const line::Batch& batch) override { inbound_.occupy(batch); }
+  void arrive_unwanted(const line::Batch& batch, Address group) override {
+    inbound_.occupy(batch, group);
+  }
   const line::Impairment& impairment() const override { return inbound_.impairment(); }
 
   line::Line inbound_;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "lab/history/outage.h"
+#include "lab/scenario/service_group_map.h"
 #include "protocol/transport/send/lane_set.h"
 
 namespace kvod::lab::simulate {
@@ -146,6 +147,7 @@ class AccessNode final : public Node, private store::SessionStore {
                                 .restarted = restarted,
                                 .flash = {scenario.cluster.flash > 0 ? &drive_ : nullptr, &drive_,
                                           from_stream_seconds(scenario.cluster.flash)},
+                                .service_groups = ServiceGroupMap(scenario).groups(),
                                 .lanes = &*lanes_};
     drive_.remount();
     counted_ = {};

@@ -6,6 +6,7 @@
 #include "lab/past/past.h"
 #include "lab/report/assess.h"
 #include "lab/simulate/faults.h"
+#include "lab/viewer/streets.h"
 #include "lab/viewer/viewer.h"
 
 namespace kvod::lab::simulate {
@@ -13,12 +14,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
+Address address_of_box(const Streets& streets, SeatIndex seat) {
+  const Address usual = address_of({Role::kBoxes, static_cast<int>(seat)});
+  return {streets.ip_of(seat).value_or(usual.ip), usual.port};
+}
+
 // A box's clock is the true one, since the history is written by it.
 struct SeatHost {
-  SeatHost(World& world, Stage& stage, SeatIndex seat)
+  SeatHost(World& world, Stage& stage, Streets& streets, SeatIndex seat)
       : host(world.scheduler, {Role::kBoxes, static_cast<int>(seat)}, {}),
-        port(world.fabric, host, address_of({Role::kBoxes, static_cast<int>(seat)}),
-             line_to_box(stage.audience, seat), line_from_box(stage.audience, seat)),
+        port(world.fabric, host, address_of_box(streets, seat), streets.line_to(seat),
+             line_from_box(stage.audience, seat)),
         viewer(stage, seat, port, port.inbound()) {
     host.start(viewer);
   }
@@ -45,7 +51,7 @@ class Simulation {
     }
     preload_flash();
     for (SeatIndex seat = 0; seat < audience_.seats(); ++seat) {
-      seats_.emplace_back(world_, stage_, seat);
+      seats_.emplace_back(world_, stage_, streets_, seat);
     }
   }
 
@@ -59,6 +65,7 @@ class Simulation {
       if (watcher) watcher(world_.scheduler.seconds(), stage_.progress);
     }
     for (SeatHost& seat : seats_) seat.viewer.finish(end);
+    streets_.write_loads(history_);
     history_.flush();
     world_.counters["store.fenced_saves"] = static_cast<double>(world_.store.fenced_saves());
     return world_.counters;
@@ -104,6 +111,7 @@ class Simulation {
   Audience audience_;
   history::Writer history_;
   Stage stage_;
+  Streets streets_{audience_, Time{}};
   Nodes nodes_;
   Faults faults_;
   std::deque<SeatHost> seats_;

@@ -54,6 +54,10 @@ void Recorder::open(Time now, std::optional<FrameIndex> frame) {
                                  std::max(loss_of(plant), loss_of(core)),
                                  round_trip_of(plant) + round_trip_of(core), plant.multicast,
                                  raw(title_.id), audience_.lies(), verifies_}};
+  if (plant.line_streams != line::kUsualLineStreams) {
+    opening_->second.line_streams = plant.line_streams;
+  }
+  opening_->second.service_group = audience_.service_group;
   if (!title_.timeline.extent.live_since) write_open();
 }
 

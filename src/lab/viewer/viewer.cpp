@@ -226,9 +226,15 @@ class Viewer::State {
         .patience = std::numeric_limits<Seconds>::infinity(),
         .keep_bytes = false,
         .opens_blocks = verifies_,
-        .time_asleep = nullptr,
-        .line = from_streams(spec_.plant.line_streams)};
+        .time_asleep = nullptr};
     options.video = VideoSupport::all();
+    if (spec_.plant.line_streams != line::kUsualLineStreams) {
+      options.line_kbps =
+          std::ceil(spec_.plant.line_streams * scenario.catalog.bitrate_kbps / wire::kPayloadShare);
+    }
+    if (spec_.plant.queue_kb != line::kLineQueueKb) {
+      options.queue_kb = std::floor(spec_.plant.queue_kb);
+    }
     return options;
   }
 

@@ -8,6 +8,7 @@
 
 #include "base/core/address.h"
 #include "base/core/directory.h"
+#include "base/core/service_group.h"
 #include "lab/line/impairment.h"
 #include "service/store/store_config.h"
 
@@ -139,6 +140,7 @@ struct Cluster {
   Seconds gone_after_s = 600;  // a node that is silent for this long gives up its films
   std::string time_zone;       // of licences that give none; may be empty
   std::vector<Node> nodes;     // ordered by name
+  std::vector<ServiceGroup> service_groups;
   store::Retention keep;
   GeneratedCatalog generated;
   std::optional<Emulation> emulation;

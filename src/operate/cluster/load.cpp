@@ -9,6 +9,7 @@
 #include "base/core/error.h"
 #include "film/media/generated.h"
 #include "operate/cluster/cluster.h"
+#include "operate/cluster/service_groups.h"
 
 namespace kvod::cluster {
 namespace {
@@ -213,9 +214,12 @@ Cluster read_cluster(Table root, const fs::path& file) {
   // A misspelt list of nodes is reported as that, before the nodes are missed.
   root.node("core");
   root.node("plant");
+  root.node("service_group");
   root.finish();
   check_roles(root, cluster);
   read_hops(root, cluster);
+  cluster.service_groups =
+      read_service_groups(root.tables("service_group"), cluster.all(Role::kAccess));
   return cluster;
 }
 

@@ -5,6 +5,7 @@
 #include "base/os/durable.h"
 #include "base/os/replace_file.h"
 #include "operate/cluster/cluster.h"
+#include "operate/cluster/service_groups.h"
 
 namespace kvod::cluster {
 namespace {
@@ -79,6 +80,9 @@ toml::table to_toml(const Cluster& cluster) {
   if (cluster.keep != store::Retention{}) {
     root.insert("keep", toml::table{{"records_days", cluster.keep.records_days},
                                     {"positions_days", cluster.keep.positions_days}});
+  }
+  if (!cluster.service_groups.empty()) {
+    root.insert("service_group", write_service_groups(cluster.service_groups));
   }
   if (cluster.generated.titles > 0) root.insert("generated", to_toml(cluster.generated));
   if (const auto& emulation = cluster.emulation) {

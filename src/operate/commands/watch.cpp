@@ -78,6 +78,13 @@ void add_watch(CLI::App& app) {
       ->transform(subscriber_number())
       ->capture_default_str();
   command->add_option("--node", options.box.home, "Home access node");
+  command
+      ->add_option("--line-kbps", options.box.line_kbps,
+                   "What this box's line carries (default: 8 times the cluster's bit rate)")
+      ->check(CLI::Range(1, 100'000'000));
+  command
+      ->add_option("--queue-kb", options.box.queue_kb, "What may wait for that line (default: 64)")
+      ->check(CLI::Range(6, 1'000'000));
   command->add_option("--loss", arguments->line.loss, "Emulate a line that loses this share")
       ->check(CLI::Range(0.0, 0.9));
   command->add_option("--delay-ms", arguments->line.delay_ms, "Emulate this delay each way")

@@ -25,6 +25,12 @@ namespace {
 
 constexpr std::size_t kTopTitles = 10;
 
+std::vector<ServiceGroup> service_groups_of(const Shell& shell) {
+  std::vector<ServiceGroup> groups = shell.cluster.service_groups;
+  std::erase_if(groups, [&](const ServiceGroup& group) { return group.hub != shell.node.hub; });
+  return groups;
+}
+
 access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings& findings) {
   const cluster::Budgets& budgets = shell.cluster.budgets;
   return {
@@ -41,6 +47,7 @@ access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings&
       .restarted = true,
       .findings = findings,
       .flash = flash != nullptr ? flash->config() : flash::Config{},
+      .service_groups = service_groups_of(shell),
       .lanes = &shell.lanes()};
 }
 
@@ -66,12 +73,30 @@ Json trouble_of(const access::Status& status) {
 
 Json json_of(std::optional<ServerId> server) { return server ? Json(*server) : Json(); }
 
+Json json_of(const access::StartTimes& starts) {
+  return {
+      {"bounds_s", access::StartTimes::kBounds}, {"counts", starts.counts}, {"sum_s", starts.sum}};
+}
+
+Json json_of(const std::vector<access::ServiceGroupStatus>& groups) {
+  Json by_name = Json::object();
+  for (const auto& [name, budget, leased, quality] : groups) {
+    by_name[name] = {
+        {"budget_streams", to_streams(budget)}, {"streams", to_streams(leased)},
+        {"sessions", quality.sessions},         {"sessions_refused", quality.refused},
+        {"stalls", quality.harm.stalls},        {"gap_frames", quality.harm.gap_frames},
+        {"starts", json_of(quality.starts)}};
+  }
+  return by_name;
+}
+
 Json json_of(const access::BoxFigures& boxes) {
   Json by_version = Json::object();
   for (const auto& [version, count] : boxes.by_version) by_version[std::to_string(version)] = count;
   return {{"stalls", boxes.harm.stalls},
           {"gap_frames", boxes.harm.gap_frames},
           {"line_failures", boxes.harm.line_failures},
+          {"starts", json_of(boxes.starts)},
           {"guests", boxes.guests},
           {"without_multicast", boxes.without_multicast},
           {"without_picture", boxes.without_picture},
@@ -153,6 +178,8 @@ class AccessService final : public Service {
         {"sessions", status.sessions},
         {"sessions_refused", status.sessions_refused},
         {"boxes", json_of(status.boxes)},
+        {"hub", shell_.node.hub},
+        {"service_groups", json_of(status.service_groups)},
         {"flash", flash_ ? flash_->describe(*status.flash) : Json()},
         {"policy", figures_of(status.policy)},
         {"streams", status.streams},

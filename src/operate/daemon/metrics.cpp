@@ -6,7 +6,7 @@
 namespace kvod::daemon {
 namespace {
 
-// A name that ends in _total is a counter, and any other a gauge.
+// A name that ends in _total is a counter, one in start_seconds a histogram, and any other a gauge.
 struct Metric {
   const char* where;  // in the status; a node that lacks it has no such metric
   std::string_view name;
@@ -48,6 +48,7 @@ constexpr Metric kMetrics[] = {
     {"/boxes/stalls", "viewer_stalls_total", "Stalls that boxes have reported."},
     {"/boxes/gap_frames", "viewer_gap_frames_total", "Frames that boxes have reported lost."},
     {"/boxes/line_failures", "line_failures_total", "Times that a box found its line hopeless."},
+    {"/boxes/starts", "viewer_start_seconds", "From an opening to the first picture."},
     {"/boxes/guests", "guests", "Sessions of boxes whose home is another node."},
     {"/boxes/without_multicast", "boxes_without_multicast", "Boxes that hear no multicast."},
     {"/boxes/without_picture", "viewers_without_picture", "Those who should have one."},
@@ -101,18 +102,64 @@ constexpr Metric kMetrics[] = {
     {"/udp/groups", "udp_groups", "Multicast groups joined."},
 };
 
+// These are in each entry of the status's `service_groups`.
+constexpr Metric kServiceGroupMetrics[] = {
+    {"/budget_streams", "service_group_budget_streams", "For all the hub's nodes together."},
+    {"/streams", "service_group_streams", "Leased by this node; a shared stream counts once."},
+    {"/sessions", "service_group_sessions", "Open sessions, paused ones too."},
+    {"/sessions_refused", "service_group_sessions_refused_total", "Newcomers refused."},
+    {"/stalls", "service_group_stalls_total", "Stalls that boxes have reported."},
+    {"/gap_frames", "service_group_gap_frames_total", "Frames that boxes have reported lost."},
+    {"/starts", "service_group_start_seconds", "From an opening to the first picture."},
+};
+
+prometheus::MetricFamily family_of(const Metric& metric) {
+  using enum prometheus::MetricType;
+  return {"kvod_" + std::string(metric.name), metric.help,
+          metric.name.ends_with("_total")          ? Counter
+          : metric.name.ends_with("start_seconds") ? Histogram
+                                                   : Gauge};
+}
+
+prometheus::ClientMetric::Histogram histogram_of(const Json& value) {
+  prometheus::ClientMetric::Histogram histogram{.sample_sum = value.at("sum_s")};
+  for (std::size_t at = 0; at < value.at("counts").size(); ++at) {
+    histogram.sample_count += value.at("counts")[at].get<std::uint64_t>();
+    histogram.bucket.push_back({histogram.sample_count, value.at("bounds_s")[at]});
+  }
+  return histogram;
+}
+
 prometheus::ClientMetric sample_of(const Json& value, const Json& status) {
   prometheus::ClientMetric sample;
   sample.label = {{"role", status.at("role")}, {"node", status.at("node")}};
+  if (const std::string hub = status.value("hub", ""); !hub.empty()) {
+    sample.label.push_back({"hub", hub});
+  }
+  if (value.is_object()) {
+    sample.histogram = histogram_of(value);
+    return sample;
+  }
   sample.counter.value = value.is_boolean() ? double(value.get<bool>()) : value.get<double>();
   sample.gauge.value = sample.counter.value;
   return sample;
 }
 
+void add_service_groups(const Json& status, std::vector<prometheus::MetricFamily>& families) {
+  const Json groups = status.value("service_groups", Json::object());
+  if (groups.empty()) return;
+  for (const Metric& metric : kServiceGroupMetrics) {
+    auto& samples = families.emplace_back(family_of(metric)).metric;
+    for (const auto& [name, group] : groups.items()) {
+      samples.push_back(sample_of(group.at(Json::json_pointer(metric.where)), status));
+      samples.back().label.push_back({"service_group", name});
+    }
+  }
+}
+
 }  // namespace
 
 std::string to_prometheus(Json status) {
-  using prometheus::MetricType;
   std::map<std::string, int> trouble_counts;
   int faults = 0;
   for (const Json& trouble : status.at("troubles")) {
@@ -125,14 +172,17 @@ std::string to_prometheus(Json status) {
   std::vector<prometheus::MetricFamily> families;
   for (const Metric& metric : kMetrics) {
     const Json::json_pointer where(metric.where);
-    if (!status.contains(where)) continue;
-    families.push_back({"kvod_" + std::string(metric.name), metric.help,
-                        metric.name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge});
+    if (!status.contains(where) || status.at(where).is_null()) continue;
+    auto& samples = families.emplace_back(family_of(metric)).metric;
+    if (metric.label == nullptr) {
+      samples.push_back(sample_of(status.at(where), status));
+      continue;
+    }
     for (const auto& [key, value] : status.at(where).items()) {
-      auto& sample = families.back().metric.emplace_back(sample_of(value, status));
-      if (metric.label != nullptr) sample.label.push_back({metric.label, key});
+      samples.emplace_back(sample_of(value, status)).label.push_back({metric.label, key});
     }
   }
+  add_service_groups(status, families);
   return prometheus::TextSerializer().Serializer::Serialize(families);
 }
 

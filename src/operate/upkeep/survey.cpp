@@ -7,6 +7,7 @@
 #include "base/core/error.h"
 #include "base/core/timecode.h"
 #include "operate/cluster/credentials.h"
+#include "operate/upkeep/quality.h"
 #include "service/store/etcd/health.h"
 
 namespace kvod::upkeep {
@@ -201,11 +202,13 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
     healthy &= node["healthy"].get<bool>();
     streams[node.value("role", "")] += node.value("streams_sent", 0.0);
   }
-  return {{"healthy", healthy},
-          {"viewers", viewers},
-          {"server_streams", streams["server"]},
-          {"plant_streams", streams["access"]},
-          {"nodes", nodes}};
+  Json survey{{"healthy", healthy},
+              {"viewers", viewers},
+              {"server_streams", streams["server"]},
+              {"plant_streams", streams["access"]},
+              {"nodes", nodes}};
+  survey.update(quality_of(nodes));
+  return survey;
 }
 
 std::string survey_text(const Json& survey) {
@@ -222,6 +225,7 @@ std::string survey_text(const Json& survey) {
                         node["address"].get<std::string>(), state, node_text(node));
     text += sentences;
   }
+  text += quality_text(survey);
   return text + fmt::format("{} viewers on {:.1f} server streams and {:.1f} plant streams\n",
                             survey["viewers"].dump(), survey["server_streams"].get<double>(),
                             survey["plant_streams"].get<double>());

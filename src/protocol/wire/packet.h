@@ -28,6 +28,9 @@ inline constexpr std::size_t kMaxDatagram =
     kPathMtu - 28 - 24;  // less IP, UDP and a relay's header
 inline constexpr std::size_t kHeaderBytes = 24;
 inline constexpr std::size_t kMaxPayload = kMaxDatagram - kHeaderBytes;
+// A line's rate and queue count whole frames, with their UDP, IP and Ethernet headers.
+inline constexpr std::size_t kMaxFrame = kMaxDatagram + 42;
+inline constexpr double kPayloadShare = static_cast<double>(kMaxPayload) / kMaxFrame;
 inline constexpr std::size_t kMaxBlockBytes = std::size_t{4} << 20;
 inline constexpr std::size_t kTagBytes = 16;  // of each block's bytes; not counted as payload
 

@@ -167,6 +167,10 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                             sessions_.refusals().troubles(now, directory_), desk_.troubles(now)}),
         .boxes = sessions_.figures(),
         .events = counters_};
+    for (const ServiceGroup& group : sessions_.service_groups()) {
+      status.service_groups.push_back({group.name, group.streams, policy_.leased_in(group),
+                                       status.boxes.by_service_group[&group]});
+    }
     if (flash_) status.flash = flash_->status();
     const auth::Gate::Counters& gate = tally.refusals;
     if (gate.forged > 0) status.events["rejected_key"] = gate.forged;

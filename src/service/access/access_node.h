@@ -42,7 +42,15 @@ struct Config {
   bool restarted = false;
   Findings findings;  // of an earlier process
   flash::Config flash;
-  wire::Lanes* lanes = nullptr;  // without any, its own thread sends the film
+  std::vector<ServiceGroup> service_groups;  // of its hub
+  wire::Lanes* lanes = nullptr;              // without any, its own thread sends the film
+};
+
+struct ServiceGroupStatus {
+  std::string name;
+  Rate budget;  // for all the nodes of the hub
+  Rate leased;  // by this one
+  Quality quality;
 };
 
 struct Status {
@@ -67,6 +75,7 @@ struct Status {
   std::uint64_t sessions_refused = 0;
   Troubles troubles;
   BoxFigures boxes;
+  std::vector<ServiceGroupStatus> service_groups;
   std::optional<flash::Status> flash;
   transport::Counters events;
 };

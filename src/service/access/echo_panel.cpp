@@ -29,27 +29,34 @@ void EchoPanel::recruit() {
       members_.push_back(enlist(*session));
     }
   }
-  const auto sharer =
-      std::ranges::find_if(members_, [this](const Member& each) { return seats_of(each.ip) > 1; });
+  const auto sharer = std::ranges::find_if(
+      members_, [this](const Member& each) { return seats_of(each.line) > 1; });
   const Session* other = sharer != members_.end() ? sessions_.draw(random_) : nullptr;
-  if (other != nullptr && members_.size() == kMembers && seats_of(other->caller.address.ip) == 0) {
+  if (other != nullptr && members_.size() == kMembers && seats_of(shared_line_of(*other)) == 0) {
     *sharer = enlist(*other);
   }
 }
 
 EchoPanel::Member EchoPanel::enlist(const Session& session) {
   sender_.receiver(raw(session.viewer)).watch_line();
-  return {session.viewer, session.caller.address.ip, session.caller.claim.subscriber};
+  return {session.viewer, shared_line_of(session), session.caller.claim.subscriber};
+}
+
+EchoPanel::SharedLine EchoPanel::shared_line_of(const Session& session) {
+  return {session.service_group, session.service_group != nullptr ? 0 : session.caller.address.ip};
 }
 
 std::size_t EchoPanel::witnesses() const {
+  if (members_.empty()) return 0;
+  const SharedLine first = members_.front().line;
+  if (first.first != nullptr && seats_of(first) == members_.size()) return 1;
   std::set<SubscriberId> households;
   for (const Member& member : members_) households.insert(member.household);
   return households.size() < kQuorum ? households.size() : members_.size();
 }
 
-std::size_t EchoPanel::seats_of(std::uint32_t ip) const {
-  return std::ranges::count(members_, ip, &Member::ip);
+std::size_t EchoPanel::seats_of(SharedLine line) const {
+  return std::ranges::count(members_, line, &Member::line);
 }
 
 // Each round of the seats takes one box of each line.
@@ -57,9 +64,10 @@ EchoPanel::Member& EchoPanel::next_in_turn() {
   while (true) {
     const std::size_t round = turn_ / members_.size();
     const std::size_t seat = turn_++ % members_.size();
-    const std::uint32_t ip = members_[seat].ip;
-    const std::size_t before = std::ranges::count(std::span(members_).first(seat), ip, &Member::ip);
-    if (before == round % seats_of(ip)) return members_[seat];
+    const SharedLine line = members_[seat].line;
+    const std::size_t before =
+        std::ranges::count(std::span(members_).first(seat), line, &Member::line);
+    if (before == round % seats_of(line)) return members_[seat];
   }
 }
 

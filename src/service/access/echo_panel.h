@@ -9,7 +9,8 @@
 namespace kvod::access {
 
 // A few boxes, drawn at random, that are asked in turn to echo the time. Each answer counts once,
-// so a box that lies is outvoted. Boxes with one IP address share a line, and so share its turn.
+// so a box that lies is outvoted. Boxes of one service group, or with one IP address, share a line,
+// and so share its turn.
 class EchoPanel {
  public:
   static constexpr std::size_t kMembers = 16;
@@ -28,13 +29,15 @@ class EchoPanel {
   void advance(Time now);
   Time deadline() const;
 
-  // Under the quorum if they are of too few households.
+  // Under the quorum if they are of too few households, or all in one service group.
   std::size_t witnesses() const;
 
  private:
+  using SharedLine = std::pair<const ServiceGroup*, std::uint32_t>;  // a group, or else an address
+
   struct Member {
     ViewerId viewer{};
-    std::uint32_t ip = 0;
+    SharedLine line;
     SubscriberId household{};
     transport::UsualDelay delay;
     int owed = 0;                  // answers
@@ -42,7 +45,8 @@ class EchoPanel {
   };
 
   Member enlist(const Session& session);
-  std::size_t seats_of(std::uint32_t ip) const;
+  static SharedLine shared_line_of(const Session& session);
+  std::size_t seats_of(SharedLine line) const;
   Member& next_in_turn();
   bool awaits_hush() const;
   void ask(Time now, Member& member);

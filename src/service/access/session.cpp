@@ -9,8 +9,6 @@ namespace {
 constexpr Seconds kBehind = 4;
 constexpr Seconds kLeastMemory = 1;
 constexpr Seconds kMostMemory = 100'000;
-// A start takes as much of a node's spare as its line carries, so no box is believed beyond this.
-constexpr Rate kFastestLine = from_streams(24);
 // In one Want: ten seconds of lost frames, so that one wild figure cannot drown the honest ones.
 constexpr std::uint64_t kMostHarm = 600;
 
@@ -40,12 +38,10 @@ Stage next_stage(Stage stage, Event event) {
 
 BoxTraits traits_of(const wire::Want& want, Seconds usual) {
   const bool possible = want.memory_s() >= kLeastMemory && want.memory_s() <= kMostMemory;
-  const Rate line = from_streams(want.line_streams());
   return {.memory = possible ? want.memory_s() : usual,
           .home = want.away() ? std::optional(AccessId{want.home()}) : std::nullopt,
           .hears_multicast = !want.no_multicast(),
-          .prefetches = !want.no_prefetch(),
-          .line = line > sharing::kUsualLine ? std::min(line, kFastestLine) : sharing::kUsualLine};
+          .prefetches = !want.no_prefetch()};
 }
 
 bool hold_if_new(Session& session, const wire::Want& want) {
@@ -94,6 +90,12 @@ void count_harm(Session& session, const wire::Want& want, Harm& total) {
   count(&Harm::stalls, &wire::Harm::stalls);
   count(&Harm::gap_frames, &wire::Harm::gap_frames);
   count(&Harm::line_failures, &wire::Harm::line_failures);
+}
+
+// A box that comes with its picture playing has been counted where it started.
+void count_start(Session& session, const wire::Want& want, StartTimes& total) {
+  if (want.start_ms() == 0 || std::exchange(session.start_counted, true)) return;
+  if (session.wants_heard > 1) total.add(want.start_ms() / 1000.0);
 }
 
 const wire::Command& latest_of(const wire::Want& want) {

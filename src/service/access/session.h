@@ -57,7 +57,6 @@ struct BoxTraits {
   std::optional<AccessId> home;  // if that is another node
   bool hears_multicast = true;
   bool prefetches = true;
-  Rate line;
 
   bool operator==(const BoxTraits&) const = default;
 };
@@ -74,6 +73,7 @@ struct Session : transport::Appointment {
   Cadence cadence;
   bool is_live = false;  // its title is a live edition, whose length may change
   BoxTraits traits;
+  const ServiceGroup* service_group = nullptr;
   Time heard;
 
   Stage stage = Stage::kApplying;
@@ -99,6 +99,7 @@ struct Session : transport::Appointment {
   Time dark_from = kNever;  // from then on it should have a picture, and has none
   Time heard_multicast;     // when it last said so
   Harm harm;                // as far as it has been counted
+  bool start_counted = false;
 
   PlayMeter meter;
   store::SessionReport report;
@@ -122,6 +123,7 @@ bool hold_if_new(Session& session, const wire::Want& want);
 
 // Adds to `total` what the Want tells of, and no node has counted yet.
 void count_harm(Session& session, const wire::Want& want, Harm& total);
+void count_start(Session& session, const wire::Want& want, StartTimes& total);
 
 void note_traits(Time now, Session& session, BoxTraits traits);
 // Sets `dark_from`. A box is given some time for its first picture.

@@ -26,11 +26,13 @@ transport::LossRecord losses_of(const wire::LineRecord& line) {
   return {1.0 * line.film(), 1.0 * line.asked(), 1.0 * line.parity()};
 }
 
-void SessionStreams::add(const Session& session, const transport::LossRecord& losses) {
+void SessionStreams::add(const Session& session, transport::LineCapacity line,
+                         const transport::LossRecord& losses) {
+  const ServiceGroup* group = session.service_group;
   const auto version = static_cast<transport::Receiver::Version>(1 + random_.below(kVersionBases));
   sender_
       .add_receiver(raw(session.viewer), session.caller.address, version,
-                    {session.rate, session.traits.line})
+                    {session.rate, line, group != nullptr ? group->id() : ServiceGroupId{}})
       .losses = losses;
 }
 
@@ -101,12 +103,15 @@ void SessionStreams::prefetch(const Session& session) const {
 }
 
 sharing::Box SessionStreams::box_of(const Session& session) const {
+  const Rate line = sender_.receiver(raw(session.viewer)).line().rate;
   return {.buffer = bytes_in(session.traits.memory, session.rate),
-          .line = sender_.receiver(raw(session.viewer)).line_rate(),
-          .hears_groups = session.traits.hears_multicast,
+          .line = line,
+          .hears_groups =
+              session.traits.hears_multicast && sharing::most_groups_on(line, session.rate) > 0,
           .home = session.traits.home,
           .repair_share = losses_of(session).repair_share(),
-          .prefetches = session.traits.prefetches};
+          .prefetches = session.traits.prefetches,
+          .service_group = session.service_group};
 }
 
 }  // namespace kvod::access

@@ -15,7 +15,8 @@ class SessionStreams {
       : policy_(policy), sender_(sender), random_(mix(seed)) {}
 
   // `add` comes first and `remove` last. Policy knows the session from `open` on.
-  void add(const Session& session, const transport::LossRecord& losses);
+  void add(const Session& session, transport::LineCapacity line,
+           const transport::LossRecord& losses);
   void open(Time now, const Session& session, const Title& title, const wire::Command& command);
   void resize(Time now, const Title& title) { policy_.resize(now, title); }
   void control(Time now, const Session& session, const wire::Want& want);

@@ -1,6 +1,7 @@
 #include "service/access/sessions.h"
 
 #include "base/core/prefetch.h"
+#include "service/access/box_line.h"
 #include "service/access/households.h"
 #include "service/access/live_edge.h"
 #include "service/access/rights.h"
@@ -54,6 +55,8 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
       store_(store),
       counters_(counters),
       usual_memory_(from_stream_seconds(config.box_buffer)),
+      bitrate_kbps_(config.bitrate_kbps),
+      service_groups_(config.service_groups),
       admission_(directory, boxes, registry, store, counters),
       entitlement_(directory, store, boxes, admission_),
       streams_(policy, sender, config.seed),
@@ -111,6 +114,10 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   if (const auto refusal = entitlement_.refusal_of(now, caller, title.id, name, node_, admitted)) {
     return turn_away(caller, want.session(), refusal);
   }
+  if (const auto refusal = check_line(want, title.rate, bitrate_kbps_)) {
+    ++counters_["line_too_slow"];
+    return turn_away(caller, want.session(), refusal);
+  }
   // A box that comes back has no seat that the store could have taken from it.
   const Session* live = table_.find(screen);
   if (!want.ticket().empty() && gives_way(want, claimed, live)) {
@@ -121,7 +128,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   if (std::holds_alternative<AdmissionControl::SendElsewhere>(decision)) {
     turn_away(caller, want.session(), std::nullopt);
   } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {
-    if (!want.homecoming()) refusals_.add(now, title.id, refusal->text);
+    if (!want.homecoming()) note_refusal(now, caller, title.id, *refusal);
     turn_away(caller, want.session(), *refusal);
   } else if (const auto* repeat = std::get_if<AdmissionControl::RepeatRefusal>(&decision)) {
     turn_away(caller, want.session(), repeat->refusal);
@@ -150,6 +157,7 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   }
   Session& session = table_.add(caller, want.session(), title.id);
   session.controls = controls;
+  session.service_group = find_service_group(service_groups_, caller.address.ip);
   session.cadence = title.timeline.cadence();
   session.rate = title.rate;
   session.is_live = title.timeline.extent.live_since.has_value();
@@ -167,7 +175,7 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
       want.on_trial() && accept.standing == Standing::kAdmitted && shuns_(title.id);
   session.request = {want, true};
   session.standby = standbys_.deal();
-  streams_.add(session, losses);
+  streams_.add(session, line_of(want, title.rate, bitrate_kbps_), losses);
   return session;
 }
 
@@ -286,7 +294,9 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   session.shows_grant = want.ticket() == session.signed_grant;
   note_traits(now, session, traits_of(want, usual_memory_ / session.rate));
   session.hub_seen = want.hub_seen();
-  count_harm(session, want, harm_);
+  Quality& quality = quality_[session.service_group];
+  count_harm(session, want, quality.harm);
+  count_start(session, want, quality.starts);
   note_darkness(now, session, want);
   reporter_.follow(now, session, want);
   if (hold_if_new(session, want) && session.controls.open_at() > now) {
@@ -375,7 +385,7 @@ void Sessions::take_answers(Time now) {
   for (const auto& [caller, id, title, refusal, recalled] : refusals) {
     const Session* live = table_.find(caller.claim.screen_id());
     if (live != nullptr && live->id == id) continue;
-    refusals_.add(now, title, refusal.text);
+    note_refusal(now, caller, title, refusal);
     turn_away(caller, id, refusal);
   }
 }
@@ -397,7 +407,9 @@ void Sessions::attend(Time now, Session& session) {
           now, {session.caller, session.id, session.title, session.refusal, session.recalled});
     } else {
       // Otherwise a homecoming was only put off.
-      if (session.lacks_credentials) refusals_.add(now, session.title, session.refusal.text);
+      if (session.lacks_credentials) {
+        note_refusal(now, session.caller, session.title, session.refusal);
+      }
       turn_away(session.caller, session.id, session.refusal);
     }
     return close(now, session, Ending::kRefused);
@@ -444,6 +456,12 @@ void Sessions::send_status(Time now, Session& session) {
   boxes_.send(session.caller, message);
 }
 
+void Sessions::note_refusal(Time now, const auth::Caller& caller, TitleId title,
+                            const Refusal& refusal) {
+  refusals_.add(now, title, refusal.text);
+  ++quality_[find_service_group(service_groups_, caller.address.ip)].refused;
+}
+
 // With no refusal, the box is only told to try another node, and which there are.
 void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id,
                          const std::optional<Refusal>& why) {
@@ -461,9 +479,14 @@ void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id,
 }
 
 BoxFigures Sessions::figures() const {
-  BoxFigures figures{.harm = harm_, .by_version = boxes_.count_rejected_versions()};
+  BoxFigures figures{.by_version = boxes_.count_rejected_versions(), .by_service_group = quality_};
+  for (const auto& [group, quality] : quality_) {
+    figures.harm.add(quality.harm);
+    figures.starts.add(quality.starts);
+  }
   figures.by_version[wire::kVersion] = table_.size();
   for (const Session& session : table_.all()) {
+    if (const auto* group = session.service_group) ++figures.by_service_group[group].sessions;
     if (session.traits.home) ++figures.guests;
     if (session.dark_from <= session.heard) ++figures.without_picture;
     if (!session.traits.hears_multicast) ++figures.without_multicast;

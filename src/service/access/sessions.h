@@ -64,6 +64,7 @@ class Sessions {
   std::size_t size() const { return table_.size(); }
   const RefusalLog& refusals() const { return refusals_; }
   BoxFigures figures() const;
+  std::span<const ServiceGroup> service_groups() const { return service_groups_; }
 
  private:
   using Ending = AdmissionControl::Ending;
@@ -91,6 +92,7 @@ class Sessions {
   bool waits_in_vain(const Session& session) const;
   void report_soon(Time now, Session& session);
   void send_status(Time now, Session& session);
+  void note_refusal(Time now, const auth::Caller& caller, TitleId title, const Refusal& refusal);
   void turn_away(const auth::Caller& caller, std::uint64_t id, const std::optional<Refusal>& why);
 
   AccessId node_;
@@ -100,6 +102,8 @@ class Sessions {
   const store::SessionStore& store_;
   transport::Counters& counters_;
   ByteCount usual_memory_;
+  double bitrate_kbps_;  // of one stream
+  const std::vector<ServiceGroup> service_groups_;
   AdmissionControl admission_;
   Entitlement entitlement_;
   SessionStreams streams_;
@@ -109,7 +113,7 @@ class Sessions {
   transport::Agenda<Session> agenda_;
   SessionTable table_;
   RefusalLog refusals_;
-  Harm harm_;
+  std::map<const ServiceGroup*, Quality> quality_;
   Pace pace_ = Pace::kPunctual;
   Shortage shortage_ = Shortage::kNone;
   bool cut_off_ = false;

@@ -12,6 +12,9 @@ struct Start {
   Time until;
 };
 
+// Starts are leased in whole hundredths of a stream.
+inline constexpr Rate kLeastStart = from_streams(0.011);
+
 // A start takes what is free, up to `most`, and waits while that is under `least`.
 struct StartRate {
   Rate least;

@@ -48,6 +48,7 @@ void AccessPolicy::close(Time now, ViewerId id) {
 void AccessPolicy::expect_back(Time now, ViewerId id) {
   if (const Viewer* viewer = state_->find(id)) {
     state_->plant_.reservations().expect_back(*viewer, now);
+    state_->plant_.service_groups().expect_back(*viewer, now);
   }
 }
 
@@ -268,6 +269,10 @@ AccessFigures AccessPolicy::figures(Time now) const {
           .merges_failed = state_->regrouper_.merges_failed(),
           .delayed_controls = state_->requests_.delayed(),
           .longest_turn = to_seconds(state_->work_.longest_turn())};
+}
+
+Rate AccessPolicy::leased_in(const ServiceGroup& group) const {
+  return state_->plant_.service_groups().leased(group);
 }
 
 std::size_t AccessPolicy::bookkeeping() const {

@@ -37,6 +37,7 @@ struct Box {
   std::optional<AccessId> home;  // if that is another node, it uses the room for a failure
   double repair_share = capacity::kMostRepairShare;
   bool prefetches = true;
+  const ServiceGroup* service_group = nullptr;  // it must outlive the policy, and never changes
 
   bool operator==(const Box&) const = default;
 };
@@ -190,6 +191,7 @@ class AccessPolicy {
   // The blocks of a fill that have not yet fallen due.
   BlockSet unfilled(TitleId title, Track track) const;
   AccessFigures figures(Time now) const;
+  Rate leased_in(const ServiceGroup& group) const;
   // Roughly the bytes that its records take. It walks them all.
   std::size_t bookkeeping() const;
   // How long each merge took, from the resume, since the last call.

@@ -104,7 +104,32 @@ struct ForPeers {
   Occupancy occupancy;
 };
 
-using ToServer = std::variant<Subscribe, Amend, Unsubscribe, Position, Outlook, ForPeers>;
+// What one access node's viewers take of one service group. A shared stream counts once.
+struct ServiceGroupShare {
+  ServiceGroupId group{};
+  Rate leased;
+  Rate booked;     // that and what paused viewers will want back, or their reservations if more
+  Rate in_crowds;  // the streams that crowds would take more if they scattered,
+  Rate spread;     // or if the node failed and they landed on all its peers
+  Rate absent;     // kept for boxes that have fallen silent
+  Rate guests;     // the reservations of other nodes' viewers
+  Rate claimed;    // what the node is about to take of the group's last room
+  Rate turn;       // for a start that is more than the node's part of the spare
+  std::uint32_t ticket = 0;  // that start's place among the nodes'; 0: there is none
+
+  bool operator==(const ServiceGroupShare&) const = default;
+};
+
+struct ServiceGroupReport {
+  static constexpr std::size_t kMostShares = 16;  // so that it fits a datagram
+
+  AccessId node{};
+  std::vector<ServiceGroupShare> shares;
+  std::vector<AccessId> peers;  // to whom a server is to pass it on
+};
+
+using ToServer =
+    std::variant<Subscribe, Amend, Unsubscribe, Position, Outlook, ForPeers, ServiceGroupReport>;
 
 // The link repeats it when the two clocks have drifted.
 struct Granted {
@@ -157,6 +182,7 @@ struct Load {
   Rate filling;          // sent for nodes to keep, and for no viewer yet; not told to them
 };
 
-using ToAccess = std::variant<Granted, Denied, StreamNews, Advice, Load, Occupancy>;
+using ToAccess =
+    std::variant<Granted, Denied, StreamNews, Advice, Load, Occupancy, ServiceGroupReport>;
 
 }  // namespace kvod::sharing

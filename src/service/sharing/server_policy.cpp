@@ -93,6 +93,12 @@ class ServerPolicy::State {
     }
   }
 
+  void on(Time /*now*/, AccessId node, const ServiceGroupReport& report) {
+    for (const AccessId peer : report.peers) {
+      if (admission_.is_up(peer)) effects_.send(peer, ServiceGroupReport{node, report.shares});
+    }
+  }
+
   // The newest feeds go first, and with each its whole stream.
   void set_limits(Time now, const ServerLimits& limits) {
     budget().advance(now);

@@ -21,7 +21,8 @@ struct Backlog {
   std::optional<capacity::StartRate> start() const {
     constexpr double kLeastGain = 0.5;
     if (hurried) return alone ? std::nullopt : std::optional(as_shown(rate));
-    return capacity::StartRate{((alone ? 0 : 1) + kLeastGain) * rate, line - rate};
+    return capacity::StartRate{((alone ? 0 : 1) + kLeastGain) * rate,
+                               std::max(line - rate, capacity::kLeastStart)};
   }
 
   static capacity::StartRate as_shown(Rate rate) { return {rate, rate}; }

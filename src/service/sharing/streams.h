@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/core/phase.h"
+#include "base/core/service_group.h"
 
 namespace kvod::sharing {
 
@@ -59,6 +60,9 @@ class Streams {
   // Leases `rate`, until further notice, for what a box or a node asks for by name (repair and a
   // scan's pictures), and for its share of its groups' parity.
   virtual void lease_asks(Time now, RiderId rider, Rate rate) = 0;
+  // Boxes in the service group are sent no more than their leases and, among them all, this
+  // `spare`.
+  virtual void limit_spare(const ServiceGroup& /*group*/, Rate /*spare*/) {}
   // Film that will very soon be shown is waiting for spare capacity, which a start would take.
   virtual bool is_short_of_spare(Time /*now*/) const { return false; }
   // The phase of a viewer's picture, which says when each of its blocks will be shown.

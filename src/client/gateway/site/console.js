@@ -104,6 +104,19 @@ function nodeRow(node) {
     ...figures.map((figure) => html('td', {}, figure)));
 }
 
+function qualityRow(kind, label, sums) {
+  const start = sums.start_ms;
+  const cells = [label, number(sums.sessions), `${number(sums.streams)} of ${number(sums.budget_streams)}`,
+    number(sums.sessions_refused), number(sums.stalls), number(sums.gap_frames),
+    start.count ? `${number(start.mean)} ms, 99% within ${number(start.p99)}` : ''];
+  return html('tr', { class: kind }, ...cells.map((cell) => html('td', {}, cell)));
+}
+
+function hubRows(hub, groups) {
+  return [qualityRow('hub', `hub ${hub.name}`, hub),
+    ...groups.filter((group) => group.hub === hub.name).map((group) => qualityRow('service-group', group.name, group))];
+}
+
 function offerTitles(access) {
   const viewers = new Map();
   for (const title of access.flatMap((node) => node.top_titles)) {
@@ -135,6 +148,7 @@ async function refresh() {
   drawTiles(servers, access, now);
   drawTrend();
   byId('nodes').replaceChildren(...survey.nodes.map(nodeRow));
+  byId('hubs').replaceChildren(...survey.hubs.flatMap((hub) => hubRows(hub, survey.service_groups)));
   drawLanes(title, survey.views, answering.length > 0);
   offerTitles(access);
   drawnAt = performance.now();

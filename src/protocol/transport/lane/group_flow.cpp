@@ -37,7 +37,9 @@ void GroupFlow::pay_parity(Time now, const order::PayParity& payment) {
 }
 
 SharedRepair& GroupFlow::repair() {
-  if (!repair_) repair_ = std::make_unique<SharedRepair>(hop_, to(), backlog_.course().rate);
+  if (!repair_) {
+    repair_ = std::make_unique<SharedRepair>(hop_, to(), backlog_.course().rate, narrowest_);
+  }
   return *repair_;
 }
 
@@ -67,8 +69,8 @@ Trains GroupFlow::take(const Turn& turn) {
   const Time now = turn.now;
   std::size_t most = turn.most;
   if (film_->sent() == 0) begin_block(now);
-  most = std::min(most, longest_train(hop_, sharing::kUsualLine));
-  if (hop_.to_boxes()) most = std::min(most, GroupLoad::kTrain);
+  most = std::min(most, hop_.to_boxes() ? group_train(hop_, narrowest_)
+                                        : longest_train(hop_, sharing::kUsualLine));
   // Film and parity have different payers, so they go in different trains.
   if (!film_->only_parity_left()) most = std::min(most, film_->block().count() - film_->sent());
   Trains trains = film_->cut(most);

@@ -18,6 +18,9 @@ class GroupFlow final : public Flow {
             ParityLevel::Experience& experience);
 
   void add(const order::Add& order);
+  void fit(LineCapacity line) {
+    narrowest_ = {std::min(narrowest_.rate, line.rate), std::min(narrowest_.queue, line.queue)};
+  }
   void pay_parity(Time now, const order::PayParity& payment);
 
   void prefetch(int step) const override;
@@ -40,6 +43,7 @@ class GroupFlow final : public Flow {
   Backlog backlog_;
   Shipment* film_ = nullptr;  // that it has bid
   std::size_t hearers_ = 0;
+  LineCapacity narrowest_;    // of their lines
   BlockIndex paid_for_ = -1;  // the latest block whose parity somebody has paid for
   double paid_ = 0;           // bytes
   ParityLevel parity_;

@@ -10,15 +10,8 @@ using namespace std::chrono_literals;
 // A switch goes on sending a group for 2 s after the box has left it, and the box is told late.
 constexpr Duration kLeaving = 2200ms;
 constexpr Duration kLastTrain = 20ms;  // of a group that has ended may still be in the queue
-constexpr double kMostGroups = 4;
-// A group that is catching up takes about this many times its title's rate of the line.
-constexpr double kLineForAGroup = 2;
 
 }  // namespace
-
-HeardGroups::HeardGroups(Appetite box)
-    : most_(static_cast<std::size_t>(
-          std::clamp(box.line / (kLineForAGroup * box.title), 1.0, kMostGroups))) {}
 
 void HeardGroups::join(std::shared_ptr<const GroupLoad> group) {
   std::erase_if(heard_, [&](const Heard& heard) { return heard.group == group; });
@@ -51,7 +44,7 @@ bool HeardGroups::has_room(Time now) {
 
 // What another node is taken to send to a box that has just come from it.
 std::size_t HeardGroups::foreign(Time now) const {
-  return now < shared_until_ ? (most_ + 1) / 2 : 0;
+  return now < shared_until_ ? std::max<std::size_t>(1, (most_ + 1) / 2) : 0;
 }
 
 std::size_t HeardGroups::count(Time now) const { return heard_.size() + foreign(now); }

@@ -10,7 +10,6 @@ namespace kvod::transport {
 
 // What a group puts on the line of each box that hears it.
 struct GroupLoad {
-  static constexpr std::size_t kTrain = 8;  // packets, at most
   // Times normal speed. A group that has been held up must win back its riders' lead.
   static constexpr double kUsualSpeed = 1.1;
   static constexpr double kCatchUpSpeed = 1.7;
@@ -21,7 +20,7 @@ struct GroupLoad {
 // The groups that are on one box's line, with those that it has left and that may still flow.
 class HeardGroups {
  public:
-  explicit HeardGroups(Appetite box);
+  explicit HeardGroups(Appetite box) : most_(box.line.most_groups(box.title)) {}
 
   enum class Left : std::uint8_t { kFlowing, kStopped };
 
@@ -32,6 +31,7 @@ class HeardGroups {
   // Returns how many of them ended so lately that a last train may still be in the queue.
   std::size_t forget_silent(Time now);
 
+  std::size_t most() const { return most_; }
   bool has_room(Time now);
   std::size_t count(Time now) const;
   // In bytes a second, of which the box's title takes `title_bytes`.

@@ -58,7 +58,12 @@ void Lane::pass(Time now, LaneIndex lane, Message order) {
 }
 
 void Lane::obey(Time /*now*/, order::AddReceiver& order) {
-  clients_.try_emplace(order.id, hop_, outbox_, order.id, order.address, order.appetite);
+  Client& client =
+      clients_.try_emplace(order.id, hop_, outbox_, order.id, order.address, order.appetite)
+          .first->second;
+  if (const ServiceGroupId group = order.appetite.service_group; group != ServiceGroupId{}) {
+    client.receiver.service_group = &service_groups_.try_emplace(group, hop_).first->second;
+  }
 }
 
 void Lane::obey(Time /*now*/, order::RemoveReceiver& order) { clients_.erase(order.id); }
@@ -128,6 +133,10 @@ void Lane::obey(Time /*now*/, order::OpenGroup& order) {
 
 void Lane::obey(Time /*now*/, order::CloseGroup& order) {
   groups_.extract(order.id.serial).mapped().load->bytes_per_s = 0;
+}
+
+void Lane::obey(Time /*now*/, order::FitGroup& order) {
+  groups_.at(order.id.serial).flow->fit(order.line);
 }
 
 void Lane::obey(Time /*now*/, order::Load& order) {
@@ -251,6 +260,12 @@ void Lane::obey(Time /*now*/, order::TrimAsk& order) {
 }
 
 void Lane::obey(Time /*now*/, order::Limits& order) { outlet_.set_limits(order); }
+
+void Lane::obey(Time now, order::LimitServiceGroup& order) {
+  ServiceGroupLimit& limit = service_groups_.try_emplace(order.id, hop_).first->second;
+  limit.spare.set_rate(now, order.spare);
+  limit.longest_train = order.longest_train;
+}
 
 void Lane::obey(Time now, order::GiveWay& order) { outlet_.give_way(meant_for(now), order.time); }
 

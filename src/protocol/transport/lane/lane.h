@@ -69,6 +69,7 @@ class Lane {
   void obey(Time now, order::CloseRide& order);
   void obey(Time now, order::OpenGroup& order);
   void obey(Time now, order::CloseGroup& order);
+  void obey(Time now, order::FitGroup& order);
   void obey(Time now, order::Load& order);
   void obey(Time now, order::Add& order);
   void obey(Time now, order::Deliver& order);
@@ -79,6 +80,7 @@ class Lane {
   void obey(Time now, order::DeliverAsked& order);
   void obey(Time now, order::TrimAsk& order);
   void obey(Time now, order::Limits& order);
+  void obey(Time now, order::LimitServiceGroup& order);
   void obey(Time now, order::GiveWay& order);
   // To another lane, or at once to this one.
   template <typename Message>
@@ -102,6 +104,7 @@ class Lane {
   Outlet outlet_;
   Scheduler scheduler_{outlet_};
   ParityLevel::Experience experience_{};
+  absl::node_hash_map<ServiceGroupId, ServiceGroupLimit> service_groups_;
   // Nothing may depend on the order of these three. The last two are by their backlogs' serials.
   absl::node_hash_map<ReceiverId, Client> clients_;
   absl::node_hash_map<std::uint64_t, Ride> rides_;

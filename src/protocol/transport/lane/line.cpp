@@ -8,31 +8,36 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// In packets. The queue holds 43. Trains that follow each other closely leave room for a tick.
-constexpr std::size_t kRestedTrain = 43;
-constexpr std::size_t kCloseTrain = 32;
-constexpr std::size_t kShortestTrain = 3;
 constexpr Duration kRest = 5ms;
 constexpr Seconds kLongestTrain = 0.0105;
 
-// Of the line: the most that is ever used, and the least that is left to private film.
-constexpr double kFull = 0.99;
-constexpr double kLeastPrivate = 0.25;
+constexpr double kFull = 0.99;  // the most of a line that is ever used
+// Groups seldom all catch up at once. So for each group that a line has room for, this share of the
+// line is left to private film regardless.
+constexpr double kLeastPrivate = 0.0625;
+// Times normal. The node that a box has left may be dead, so a slow line's film does not wait for
+// it.
+constexpr double kLeastSpeed = 1.3;
 
 }  // namespace
 
 std::size_t longest_train(const Hop& hop, Rate line) {
   const double packets = kLongestTrain * hop.line_bytes(line) / wire::kMaxPayload;
-  return std::clamp(static_cast<std::size_t>(packets), kShortestTrain, kRestedTrain);
+  constexpr LineCapacity kUsual;
+  return std::clamp(static_cast<std::size_t>(packets), kUsual.shortest_train(), kUsual.queue);
+}
+
+std::size_t group_train(const Hop& hop, LineCapacity line) {
+  return std::min(line.group_train(), longest_train(hop, line.rate));
 }
 
 // Private film that has filled the line since a group ended has kept that group's last train in the
 // queue, so the train is charged to it.
 void Line::forget_silent(Time now) {
   for (std::size_t ended = groups_.forget_silent(now); ended > 0; --ended) {
-    const std::size_t packets = std::min(GroupLoad::kTrain, longest_train(hop_, rate_));
+    const std::size_t packets = group_train(hop_, capacity_);
     pace_at_ +=
-        to_duration(static_cast<double>(packets * wire::kMaxPayload) / hop_.line_bytes(rate_));
+        to_duration(static_cast<double>(packets * wire::kMaxPayload) / hop_.line_bytes(rate()));
   }
 }
 
@@ -41,23 +46,24 @@ void Line::forget_silent(Time now) {
 Time Line::open_at(Time now, Haste haste) {
   forget_silent(now);
   if (haste == Haste::kStarting) {
-    const std::size_t taken =
-        train(now) + groups_.count(now) * std::min(GroupLoad::kTrain, longest_train(hop_, rate_));
-    const auto spare = static_cast<double>(kCloseTrain - std::min(taken, kCloseTrain));
+    const std::size_t taken = train(now) + groups_.count(now) * group_train(hop_, capacity_);
+    const std::size_t close = capacity_.close_train();
+    const auto spare = static_cast<double>(close - std::min(taken, close));
     const Duration early = time_for(now, spare * wire::kMaxPayload, Left::kStopped);
     return std::max(soonest_at_, pace_at_ - early) - kTick;
   }
-  const bool rests =
-      haste == Haste::kNone && groups_.count(now) == 0 && longest_train(hop_, rate_) > kCloseTrain;
+  const bool rests = haste == Haste::kNone && groups_.count(now) == 0 &&
+                     longest_train(hop_, rate()) > capacity_.close_train();
   return rests ? pace_at_ + kRest : pace_at_ - kTick;
 }
 
 std::size_t Line::train(Time now) const {
-  const std::size_t taken = groups_.count(now) * GroupLoad::kTrain;
+  const std::size_t taken = groups_.count(now) * capacity_.group_train();
+  const std::size_t close = capacity_.close_train();
   const std::size_t fits = taken == 0 && now >= pace_at_ + kRest
-                               ? kRestedTrain
-                               : kCloseTrain - std::min(taken, kCloseTrain - kShortestTrain);
-  return std::min(fits, longest_train(hop_, rate_));
+                               ? capacity_.queue
+                               : close - std::min(taken, close - capacity_.shortest_train());
+  return std::min(fits, longest_train(hop_, rate()));
 }
 
 void Line::carry(Time now, double bytes) {
@@ -75,9 +81,12 @@ void Line::note_departure(Time at) {
 }
 
 Duration Line::time_for(Time now, double bytes, Left left) const {
-  const double rate =
-      kFull * hop_.line_bytes(rate_) - groups_.load(now, hop_.bytes_at(title_), left);
-  return to_duration(bytes / std::max(rate, kLeastPrivate * hop_.line_bytes(rate_)));
+  const double line = hop_.line_bytes(rate());
+  const double free = kFull * line - groups_.load(now, hop_.bytes_at(title_), left);
+  const double least = groups_.most() == 0
+                           ? kLeastSpeed * hop_.bytes_at(title_)
+                           : kLeastPrivate * static_cast<double>(groups_.most()) * line;
+  return to_duration(bytes / std::max(free, least));
 }
 
 }  // namespace kvod::transport

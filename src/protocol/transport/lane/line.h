@@ -7,6 +7,8 @@ namespace kvod::transport {
 
 // The longest train for a box. On a thin line a long one would hold up all that comes after it.
 std::size_t longest_train(const Hop& hop, Rate line);
+// The same for a group, given the narrowest of its boxes' lines.
+std::size_t group_train(const Hop& hop, LineCapacity line);
 
 enum class Haste : std::uint8_t {
   kNone,      // it waits for the queue to empty, so that it can be longer, which costs less
@@ -14,15 +16,15 @@ enum class Haste : std::uint8_t {
   kStarting,  // a viewer is waiting for it
 };
 
-// Paces one box's private film, so that 64 KB of queue is enough for its line. Groups never wait
+// Paces one box's private film, so that it fits its line's rate and queue. Groups never wait
 // for a line, or one box could hold up a crowd, so private film leaves room for those that it
 // hears.
 class Line {
  public:
   Line(const Hop& hop, Appetite box)
-      : hop_(hop), rate_(box.line), title_(box.title), groups_(box) {}
+      : hop_(hop), capacity_(box.line), title_(box.title), groups_(box) {}
 
-  Rate rate() const { return rate_; }
+  Rate rate() const { return capacity_.rate; }
 
   HeardGroups& groups() { return groups_; }
 
@@ -41,7 +43,7 @@ class Line {
   Duration time_for(Time now, double bytes, Left left) const;
 
   const Hop& hop_;
-  Rate rate_;
+  LineCapacity capacity_;
   Rate title_;  // as fast as any group that the box hears
   HeardGroups groups_;
   Time pace_at_;           // when what has been sent will have left the queue

@@ -26,7 +26,7 @@ TEST(Line, AllowsForTheLastTrainsOfGroupsThatHaveEnded) {
     for (std::size_t count = 0; count < groups; ++count) {
       const auto ended = std::make_shared<GroupLoad>();
       line.groups().join(ended);
-      queue(GroupLoad::kTrain);
+      queue(LineCapacity{}.group_train());
       line.groups().leave(now, *ended);
     }
     for (const Time until = now + 100ms; now < until; now += 100us) {
@@ -37,7 +37,7 @@ TEST(Line, AllowsForTheLastTrainsOfGroupsThatHaveEnded) {
 
 TEST(Line, TakesOnlyAsManyGroupsOfALargeTitleAsItCarries) {
   const auto most_groups = [](double title, double line) {
-    HeardGroups heard({from_streams(title), from_streams(line)});
+    HeardGroups heard({from_streams(title), {from_streams(line)}});
     while (heard.has_room({})) heard.join(std::make_shared<GroupLoad>(GroupLoad{.bytes_per_s = 1}));
     return heard.count({});
   };

@@ -115,6 +115,12 @@ struct OpenGroup {
 struct CloseGroup {
   BacklogId id;
 };
+// A box with a narrow line has joined. The group fits that line for good, since it goes on flowing
+// there for a while after the box has left.
+struct FitGroup {
+  BacklogId id;
+  LineCapacity line;
+};
 struct Load {
   BacklogId group;
   double bytes_per_s;
@@ -191,6 +197,11 @@ struct Limits {
 
   bool operator==(const Limits&) const = default;
 };
+struct LimitServiceGroup {
+  ServiceGroupId id;
+  Rate spare;  // this lane's part
+  std::size_t longest_train;
+};
 // Messages have taken the link for so long.
 struct GiveWay {
   Duration time;
@@ -198,13 +209,13 @@ struct GiveWay {
 
 }  // namespace order
 
-using Order =
-    std::variant<order::AddReceiver, order::RemoveReceiver, order::Describe, order::Seat,
-                 order::ShareLine, order::WatchLine, order::LeaseAsks, order::LeaseStart,
-                 order::FinishShowing, order::RetireFeed, order::OpenRide, order::CloseRide,
-                 order::OpenGroup, order::CloseGroup, order::Load, order::Add, order::Deliver,
-                 order::Skip, order::ChargeParity, order::PayParity, order::Ask,
-                 order::DeliverAsked, order::TrimAsk, order::Limits, order::GiveWay>;
+using Order = std::variant<order::AddReceiver, order::RemoveReceiver, order::Describe, order::Seat,
+                           order::ShareLine, order::WatchLine, order::LeaseAsks, order::LeaseStart,
+                           order::FinishShowing, order::RetireFeed, order::OpenRide,
+                           order::CloseRide, order::OpenGroup, order::CloseGroup, order::FitGroup,
+                           order::Load, order::Add, order::Deliver, order::Skip,
+                           order::ChargeParity, order::PayParity, order::Ask, order::DeliverAsked,
+                           order::TrimAsk, order::Limits, order::LimitServiceGroup, order::GiveWay>;
 
 namespace report {
 

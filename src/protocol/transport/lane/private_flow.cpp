@@ -108,7 +108,20 @@ Bid PrivateFlow::bid(Time now) {
   }
   bid.ready = true;
   offer_leases(now, bid);
+  if (receiver_.service_group != nullptr) hold_to_service_group(now, bid);
   return bid;
+}
+
+// Film that is on time waits for its lease. So the group's link is loaded evenly, and its spare is
+// left to boxes that are behind.
+void PrivateFlow::hold_to_service_group(Time now, Bid& bid) {
+  is_from_spare_ = bid.lease == nullptr;
+  if (!is_from_spare_) return;
+  const bool is_on_time = request_ == nullptr && play_.clock(now).credit_at() != kNever &&
+                          now < backlog_->course().due_at(backlog_->first() + 1) &&
+                          bid.shown_at >= now + kThinLead;
+  const Time open_at = is_on_time ? kNever : receiver_.service_group->spare.credit_at();
+  if (open_at > now) bid = {.again = std::min({bid.again, open_at, now + kLookAgain})};
 }
 
 // What was asked for the place that a start has left behind only seems to be overdue.
@@ -163,6 +176,8 @@ Trains PrivateFlow::take(const Turn& turn) {
   std::size_t most = turn.most;
   const Line& line = receiver_.line;
   most = std::min(most, hop_.to_boxes() ? line.train(now) : longest_train(hop_, line.rate()));
+  ServiceGroupLimit* const group = receiver_.service_group;
+  if (group != nullptr) most = std::min(most, group->longest_train);
   // It saves a round trip, but no lease allows for it. A box that gets it with its first block
   // counts on it for the second.
   if (request_ == nullptr && film_->sent() == 0 && start_.blocks_left > 0) {
@@ -175,6 +190,7 @@ Trains PrivateFlow::take(const Turn& turn) {
   }
   Trains trains = request_ != nullptr ? requests_.cut(now, *request_, most) : cut_film(now, most);
   if (hop_.to_boxes()) receiver_.line.carry(now, bytes_of(trains));
+  if (group != nullptr && is_from_spare_) group->spare.charge(now, bytes_of(trains));
   return trains;
 }
 

@@ -5,6 +5,7 @@
 #include "protocol/transport/lane/backlog.h"
 #include "protocol/transport/lane/line.h"
 #include "protocol/transport/lane/requests.h"
+#include "protocol/transport/lane/service_group_limit.h"
 #include "protocol/transport/lane/start.h"
 
 namespace kvod::transport {
@@ -24,6 +25,7 @@ struct Recipient {
   Line line;
   LeaseClock asks;  // pays for what it asks for by name, and for its part of its groups' parity
   std::optional<Phase> picture;  // a node has many, and so none
+  ServiceGroupLimit* service_group = nullptr;
   bool obeys = true;
   bool is_watched = false;
 };
@@ -54,6 +56,7 @@ class PrivateFlow final : public Flow {
  private:
   bool goes_before(Time now, Time shown_at, const Requests::Request& request) const;
   void offer_leases(Time now, Bid& bid);
+  void hold_to_service_group(Time now, Bid& bid);
   void choose_film(Time now, Bid& bid);
   Trains cut_film(Time now, std::size_t most);
 
@@ -74,6 +77,7 @@ class PrivateFlow final : public Flow {
   Requests::Request* request_ = nullptr;
   Backlog* backlog_ = nullptr;
   Shipment* film_ = nullptr;
+  bool is_from_spare_ = false;  // of the box's service group
 };
 
 }  // namespace kvod::transport

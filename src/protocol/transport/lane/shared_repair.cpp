@@ -52,6 +52,13 @@ Time SharedRepair::queue(Time now, const wire::BlockRef& block, const PacketList
   return done_at_ + kOnItsWay;
 }
 
+// It takes at most half of what the group leaves of its slowest line.
+Duration SharedRepair::time_for(double bytes) const {
+  const Rate spare = narrowest_.rate - GroupLoad::kUsualSpeed * rate_;
+  const Rate rate = narrowest_.rate < sharing::kUsualLine ? std::min(rate_, spare / 2) : rate_;
+  return to_duration(bytes / hop_.bytes_at(rate));
+}
+
 SharedPart SharedRepair::part_of(Time now, BlockIndex block) const {
   const auto found = tallies_.find(block);
   if (found == tallies_.end()) return {};
@@ -81,8 +88,7 @@ Bid SharedRepair::bid(Time now) {
 
 Trains SharedRepair::take(const Turn& turn) {
   Shipment& shipment = waiting_.front();
-  const std::size_t longest = longest_train(hop_, sharing::kUsualLine);
-  Trains trains = shipment.cut(std::min({turn.most, GroupLoad::kTrain, longest}));
+  Trains trains = shipment.cut(std::min(turn.most, group_train(hop_, narrowest_)));
   pace_at_ = std::max(pace_at_, turn.now) + time_for(bytes_of(trains));
   if (shipment.left() == 0) waiting_.pop_front();
   return trains;

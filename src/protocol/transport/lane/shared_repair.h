@@ -18,7 +18,8 @@ class SharedRepair final : public Flow {
 
   using Riders = absl::btree_set<ReceiverId>;
 
-  SharedRepair(const Hop& hop, Address group, Rate rate) : Flow(group), hop_(hop), rate_(rate) {}
+  SharedRepair(const Hop& hop, Address group, Rate rate, const LineCapacity& narrowest)
+      : Flow(group), hop_(hop), rate_(rate), narrowest_(narrowest) {}
 
   // Counts a rider's first ask for the block, of which no `packets` means all. If that makes a
   // crowd for some of it, returns those who have asked, who need no longer be sent it alone.
@@ -44,10 +45,11 @@ class SharedRepair final : public Flow {
   };
 
   Time queue(Time now, const wire::BlockRef& block, const PacketList& packets);
-  Duration time_for(double bytes) const { return to_duration(bytes / hop_.bytes_at(rate_)); }
+  Duration time_for(double bytes) const;
 
   const Hop& hop_;
-  Rate rate_;  // of the title
+  Rate rate_;                      // of the title
+  const LineCapacity& narrowest_;  // of the group's lines
   std::map<BlockIndex, Tally> tallies_;
   std::deque<Shipment> waiting_;
   Time pace_at_;

@@ -91,6 +91,28 @@ std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) 
   return out;
 }
 
+std::optional<sharing::ServiceGroupReport> report_of(const wire::link::ServiceGroupReport& in) {
+  if (std::cmp_greater(in.shares_size(), sharing::ServiceGroupReport::kMostShares)) return {};
+  sharing::ServiceGroupReport out{.node = AccessId{in.node()}};
+  for (const auto peer : in.peers()) out.peers.push_back(AccessId{peer});
+  for (const auto& share : in.shares()) {
+    const std::array amounts{share.leased(), share.booked(), share.in_crowds(), share.spread(),
+                             share.absent(), share.guests(), share.claimed(),   share.turn()};
+    if (!std::ranges::all_of(amounts, is_amount)) return {};
+    out.shares.push_back({.group = ServiceGroupId{share.group()},
+                          .leased = from_streams(share.leased()),
+                          .booked = from_streams(share.booked()),
+                          .in_crowds = from_streams(share.in_crowds()),
+                          .spread = from_streams(share.spread()),
+                          .absent = from_streams(share.absent()),
+                          .guests = from_streams(share.guests()),
+                          .claimed = from_streams(share.claimed()),
+                          .turn = from_streams(share.turn()),
+                          .ticket = share.ticket()});
+  }
+  return out;
+}
+
 struct Encoder {
   Message& message;
   Seconds offset = 0;
@@ -143,6 +165,24 @@ struct Encoder {
   }
   void operator()(const sharing::Occupancy& in) const {
     put_occupancy(*message.mutable_occupancy(), in);
+  }
+  void operator()(const sharing::ServiceGroupReport& in) const {
+    auto& report = *message.mutable_service_groups();
+    report.set_node(raw(in.node));
+    for (const AccessId peer : in.peers) report.add_peers(raw(peer));
+    for (const sharing::ServiceGroupShare& share : in.shares) {
+      auto& out = *report.add_shares();
+      out.set_group(raw(share.group));
+      out.set_leased(on_wire(share.leased));
+      out.set_booked(on_wire(share.booked));
+      out.set_in_crowds(on_wire(share.in_crowds));
+      out.set_spread(on_wire(share.spread));
+      out.set_absent(on_wire(share.absent));
+      out.set_guests(on_wire(share.guests));
+      out.set_claimed(on_wire(share.claimed));
+      out.set_turn(on_wire(share.turn));
+      out.set_ticket(share.ticket);
+    }
   }
   void operator()(const sharing::Granted& in) const {
     auto& out = *message.mutable_granted();
@@ -237,6 +277,8 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
                               .lacks_a_server = in.lacks_a_server(),
                               .paused = from_streams(in.paused())};
     }
+    case Message::kServiceGroups:
+      return report_of(message.service_groups());
     case Message::kForPeers: {
       const auto occupancy = occupancy_of(message.for_peers().occupancy());
       if (!occupancy) break;
@@ -284,6 +326,8 @@ std::optional<sharing::ToAccess> decode_to_access(const Message& message, Second
                            .lasting = from_streams(in.lasting()),
                            .free = from_streams(in.free())};
     }
+    case Message::kServiceGroups:
+      return report_of(message.service_groups());
     case Message::kOccupancy:
       return occupancy_of(message.occupancy());
     default:

@@ -5,7 +5,7 @@
 
 #include "base/core/address.h"
 #include "base/core/bytes.h"
-#include "service/sharing/streams.h"
+#include "protocol/transport/line_capacity.h"
 
 namespace kvod::transport {
 
@@ -15,7 +15,8 @@ using ReceiverId = std::uint32_t;
 // What one box takes. A node is taken to have the defaults.
 struct Appetite {
   Rate title = kOneStream;
-  Rate line = sharing::kUsualLine;
+  LineCapacity line;
+  ServiceGroupId service_group{};
 };
 
 // What a Sender must know about the network that it sends into. Rates are of payload.
@@ -32,7 +33,10 @@ struct Hop {
   // These three are in bytes a second.
   double stream_bytes() const { return bytes_per_s(bitrate_kbps); }
   double bytes_at(Rate rate) const { return to_streams(rate) * stream_bytes(); }
-  double line_bytes(Rate line) const { return std::max(bytes_at(line), bytes_per_s(1000)); }
+  // However thin a cluster's streams are, the usual line carries 1 Mbit/s.
+  double line_bytes(Rate line) const {
+    return std::max(bytes_at(line), line < sharing::kUsualLine ? 0 : bytes_per_s(1000));
+  }
   ByteCount count_of(double bytes) const { return from_stream_seconds(bytes / stream_bytes()); }
 
   ReceiverId receiver_of(sharing::RiderId rider) const {

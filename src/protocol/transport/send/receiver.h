@@ -58,7 +58,7 @@ class Receiver {
   void show(Phase picture);
   std::optional<Phase> picture() const { return picture_; }  // a node has many, and so none
 
-  Rate line_rate() const { return line_; }
+  LineCapacity line() const { return line_; }
   // Another node may be sending to the box for a while yet.
   void share_line(Time now);
   // Until this, and the lane's answer, the line is taken to be busy.
@@ -75,7 +75,7 @@ class Receiver {
   const Hop& hop_;
   LaneSet& lanes_;
   ReceiverId id_;
-  Rate line_;
+  LineCapacity line_;
   LaneIndex lane_;
   Version version_;
   Version seen_;

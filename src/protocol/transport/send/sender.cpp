@@ -4,6 +4,7 @@
 
 #include "base/core/prefetch.h"
 #include "protocol/transport/lane/outlet.h"
+#include "protocol/transport/lane/service_group_limit.h"
 
 namespace kvod::transport {
 
@@ -92,6 +93,8 @@ void Sender::lease_start(Time now, sharing::RiderId id, Rate rate, Time until) {
   if (client == nullptr) return;
   Rider& rider = rider_of(*client, id);
   rider.start = Start::of(hop_, now, rate, until);
+  // The groups that the box is about to join may take most of a slow line.
+  rider.start.is_slow |= rider.receiver.line().rate < sharing::kUsualLine;
   shares_.book(rider.lane, rate, until);
   lanes_.post(rider.lane,
               order::LeaseStart{id, rate, until, rider.receiver.losses.expected_loss()});
@@ -107,6 +110,12 @@ void Sender::lease_asks(Time /*now*/, sharing::RiderId rider, Rate rate) {
   const Receiver& receiver = client->receiver;
   shares_.book(receiver.lane(), sum - std::exchange(client->asks, sum));
   lanes_.post(receiver.lane(), order::LeaseAsks{receiver.id(), sum});
+}
+
+void Sender::limit_spare(const ServiceGroup& group, Rate spare) {
+  lanes_.post_to_all(
+      order::LimitServiceGroup{group.id(), spare / static_cast<double>(lanes_.size()),
+                               ServiceGroupLimit::longest_train_for(hop_.bytes_at(group.streams))});
 }
 
 void Sender::show(sharing::RiderId viewer, Phase picture) {

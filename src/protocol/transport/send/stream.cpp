@@ -334,6 +334,9 @@ void Stream::seat(Time now, Ride& ride, bool member) {
   } else {
     receiver.leave(now, *group_);
   }
+  if (const LineCapacity line = receiver.line(); member && line.is_narrow()) {
+    around_.depot.lanes.post(group_->id.lane, order::FitGroup{group_->id, line});
+  }
   ride.joined_in = member ? receiver.version() : 0;
   ride.joined_at = now;
   around_.listener.regrouped(receiver, group_->address, member);

@@ -1,15 +1,21 @@
 #include "service/sharing/access/film.h"
 
+#include "service/sharing/line_fit.h"
+
 namespace kvod::sharing {
 
 Seconds Viewer::room() const {
   // A box starts its picture up to this long after its grant, and so runs behind what is assumed.
   constexpr Seconds kStartSlack = 0.3;
+  // Film comes early only on a second stream.
+  if (most_rides() == 1) return kLead;
   // It also holds the block that it shows, and the one that starts at the limit.
   return std::max(kLead, box.buffer / film->rate - 2 * film->timeline.block_length() - kStartSlack);
 }
 
 Seconds Viewer::useful_room() const { return std::min(room(), film->most_useful_room); }
+
+int Viewer::most_rides() const { return most_rides_on(box.line, film->rate); }
 
 StreamId Viewer::lasting_ride() const {
   for (const Ride& ride : route) {

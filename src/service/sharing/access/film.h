@@ -140,6 +140,8 @@ struct Viewer {
   Seconds room() const;
   // How much of that is worth using to follow a server's stream.
   Seconds useful_room() const;
+  // The streams that its line carries at one time.
+  int most_rides() const;
   // The stream that brings the end of its film, if any does.
   StreamId lasting_ride() const;
   // Of the first stream that it rides, itself among them.

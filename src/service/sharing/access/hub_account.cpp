@@ -7,10 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTellEvery = 500ms;
 constexpr Duration kTellAgainAfter = 100ms;
-// Until then the room for a dead peer's viewers is kept for those who have yet to land.
-constexpr Duration kSilentAfter = 3s;
 // A node has forgotten by then the boxes that left it without a word.
 constexpr Duration kCountedTwiceFor = 5s;
 constexpr Rate kNothing = from_streams(1e-6);
@@ -115,8 +112,8 @@ Slack HubAccount::slack(const Occupancy& own, Priority priority) const {
 
 // All the nodes spend from the same slack, and learn of each other's spending late. So between two
 // words each takes only a part of it, or else a single request.
-double HubAccount::part() const {
-  return peers_.empty() ? 1 : 0.5 / static_cast<double>(peers_.size() + 1);
+double HubAccount::part_among(std::size_t peers) {
+  return peers == 0 ? 1 : 0.5 / static_cast<double>(peers + 1);
 }
 
 Rate HubAccount::ration(const Occupancy& own) const {

@@ -18,6 +18,12 @@ class HubAccount {
     kFull,
   };
 
+  static constexpr Duration kTellEvery = std::chrono::milliseconds(500);
+  // Until then the room for a dead peer's viewers is kept for those who have yet to land.
+  static constexpr Duration kSilentAfter = std::chrono::seconds(3);
+  // Of any slack, what a node with so many peers may spend between two reports.
+  static double part_among(std::size_t peers);
+
   explicit HubAccount(const AccessLimits& limits) : limits_(limits) {}
 
   // After any change to the limits.
@@ -69,7 +75,7 @@ class HubAccount {
   void follow_overlap(AccessId home, Rate at_home, const Occupancy& own, Time now);
   void count_guests();
   NodeReport report_of(AccessId id, const Occupancy& node, const Occupancy& own) const;
-  double part() const;
+  double part() const { return part_among(peers_.size()); }
 
   const AccessLimits& limits_;
   absl::btree_map<AccessId, Peer> peers_;

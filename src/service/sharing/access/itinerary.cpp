@@ -112,7 +112,8 @@ void Itinerary::take(Phase phase, BlockRange piece, BlockIndex gain) {
 // One of the box's streams is kept for `finish`.
 bool Itinerary::fits(Phase phase, BlockRange blocks) const {
   static_assert(kMostRides == 3);
-  if (passenger_.route.size() >= kMostRidesAhead) return false;
+  const int most_at_once = passenger_.viewer->most_rides() - 1;
+  if (most_at_once == 0 || passenger_.route.size() >= kMostRidesAhead) return false;
   using Period = std::pair<Seconds, Seconds>;
   const auto period_of = [this](Phase at, BlockRange range) {
     return Period{film_.timeline.start_of(range.from) - at.offset(),
@@ -124,6 +125,7 @@ bool Itinerary::fits(Phase phase, BlockRange blocks) const {
     const Period period = period_of(other.phase, other.blocks.hull());
     const Period both{std::max(period.first, wanted.first), std::min(period.second, wanted.second)};
     if (other.phase == phase || both.first >= both.second) continue;
+    if (most_at_once == 1) return false;
     for (const Period& third : shared) {
       if (std::max(both.first, third.first) < std::min(both.second, third.second)) return false;
     }

@@ -13,7 +13,8 @@ Plant::Plant(const AccessLimits& limits, Streams& transport)
       transport_(transport),
       budget_(limits.streams, kMargins),
       reservations_(limits),
-      hub_(limits) {
+      hub_(limits),
+      service_groups_(limits, transport) {
   set_limits();
 }
 

@@ -3,6 +3,7 @@
 #include "service/sharing/access/hub_account.h"
 #include "service/sharing/access/reservations.h"
 #include "service/sharing/access/routes.h"
+#include "service/sharing/access/service_groups.h"
 
 namespace kvod::sharing {
 
@@ -38,6 +39,8 @@ class Plant {
 
   Reservations& reservations() { return reservations_; }
   const Reservations& reservations() const { return reservations_; }
+  ServiceGroups& service_groups() { return service_groups_; }
+  const ServiceGroups& service_groups() const { return service_groups_; }
   HubAccount& hub() { return hub_; }
   const HubAccount& hub() const { return hub_; }
   Occupancy occupancy() const;
@@ -69,6 +72,7 @@ class Plant {
   capacity::Budget budget_;
   Reservations reservations_;
   HubAccount hub_;
+  ServiceGroups service_groups_;
   StreamId last_id_{};
   FlashList on_flash_;
   Rate guests_;  // the streams that they take

@@ -312,6 +312,11 @@ bool Regrouper::route(Pass& pass) {
     } else {
       choose_route(std::span(pass.passengers).subspan(at), timetable, thrift, pass.now);
     }
+    ServiceGroups& groups = plant_.service_groups();
+    if (!groups.affords(*passenger.viewer, passenger.route)) {
+      choose_single_ride(passenger, timetable, pass.now);
+    }
+    groups.book(*passenger.viewer, passenger.route, pass.now);
     timetable.add(*passenger.viewer, passenger.route);
   }
   const Rate before = budget.reserved();
@@ -329,6 +334,7 @@ void Regrouper::keep_routes(Pass& pass) {
   for (Passenger& passenger : pass.passengers) {
     const Viewer& viewer = *passenger.viewer;
     timetable.add(viewer, viewer.route);
+    plant_.service_groups().book(viewer, viewer.route, pass.now);
     passenger.route = viewer.route;
     passenger.companion = false;
     for (const Ride& ride : viewer.route) {

@@ -124,6 +124,12 @@ bool RequestQueue::must_yield(const Viewer& newcomer, Time now) {
   return newcomers_ > plant_.occupancy().pool || now < guests_settle_at_;
 }
 
+bool RequestQueue::is_first_in_group(const Viewer& viewer) const {
+  const auto first = first_for_group_.find(viewer.box.service_group);
+  return first == first_for_group_.end() || viewer.request->state == State::kAsking ||
+         key_of(viewer) <= first->second || !queue_.contains(first->second);
+}
+
 // Returns whether it got anywhere.
 bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time now) {
   const Film& film = *viewer.film;
@@ -137,7 +143,8 @@ bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time no
   const Starter::Terms terms{.may_take = first,
                              .may_order = !turned_away && request.asks < kMostAsks,
                              .may_start = first || first_lacks_room_,
-                             .scale = scale_of(viewer, now)};
+                             .scale = scale_of(viewer, now),
+                             .is_first_in_group = is_first_in_group(viewer)};
   const bool barred = request.priority == Priority::kNewcomer &&
                       (is_barred(viewer, now) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
@@ -164,6 +171,7 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   request.state = State::kWaiting;
   request.asks = 0;
   request.lacks_server = outcome == Outcome::kNoServer;
+  const bool awaits_group = outcome == Outcome::kGroupFull || outcome == Outcome::kGroupBusy;
   // The picture has stopped by now, and what the viewer has asked for may be easier to come by.
   if (viewer.deferred && now >= request.since + to_duration(kLead)) {
     request.command = std::exchange(viewer.deferred, std::nullopt)->command;
@@ -171,8 +179,8 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   }
   if (request.priority == Priority::kNewcomer) {
     // A node that has been held up has its room back in a moment.
-    const bool no_room =
-        outcome == Outcome::kNoRoom && now >= guests_settle_at_ && !limits_.short_of_time;
+    const bool no_room = (outcome == Outcome::kNoRoom || outcome == Outcome::kGroupFull) &&
+                         now >= guests_settle_at_ && !limits_.short_of_time;
     // A control that waits only for a start, or an old word of a server's load, soon passes.
     const bool barred = is_barred(viewer, now);
     const bool full = no_room || servers_full ||
@@ -184,7 +192,7 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
     if (full || now > since + kNewcomerPatience) {
       const bool unreachable =
           outcome == Outcome::kNoServer && !full && !barred && newcomers_ == Rate{};
-      if (!unreachable) {
+      if (!unreachable && !awaits_group) {
         // Half of either may be the room for a failure.
         const Rate most = std::min(plant_.occupancy().capacity, servers_.largest()) / 4;
         reserve_.turned_away(now, viewer.film->rate, most);
@@ -195,7 +203,9 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
     }
   }
   const Key key = key_of(viewer);
-  if (outcome != Outcome::kNoServer && key <= first_for_plant_.value_or(key)) {
+  if (awaits_group) {
+    if (is_first_in_group(viewer)) first_for_group_[viewer.box.service_group] = key;
+  } else if (outcome != Outcome::kNoServer && key <= first_for_plant_.value_or(key)) {
     first_for_plant_ = key;
     first_lacks_room_ = outcome == Outcome::kNoRoom;
   }

@@ -8,6 +8,12 @@
 
 namespace kvod::sharing {
 
+// A box that has lost its power is never refused, so it would come back into the room for a
+// failure. This covers a short cut and the box's start.
+inline constexpr Duration kTimeToReboot = std::chrono::minutes(3);
+// A crowd may scatter, and its controls would then wait for whoever had taken streams meanwhile.
+inline constexpr Rate kMostForScattering = from_streams(40);
+
 // A session's place in its hub: what it would need if it had to start afresh at a peer. The session
 // holds it from its first grant until it ends, and a pause gives none of it up.
 struct Reservation {

@@ -8,11 +8,6 @@ using Crowd = Reservation::Crowd;
 
 // From when some box is next heard, since until then none may be able to come back.
 constexpr Duration kTimeToComeBack = 3500ms;
-// A box that has lost its power is never refused, so it would come back into the room for a
-// failure. This covers a short cut and the box's start.
-constexpr Duration kTimeToReboot = 3min;
-// A crowd may scatter, and its controls would then wait for whoever had taken streams meanwhile.
-constexpr Rate kMostForScattering = from_streams(40);
 
 }  // namespace
 

@@ -13,6 +13,7 @@ class Reservations {
  public:
   explicit Reservations(const AccessLimits& limits) : limits_(limits) {}
 
+  Reservation reservation_for(const Viewer& viewer, Mode mode, Phase picture) const;
   // Books the reservation that a viewer needs in that mode and place, instead of the one it holds.
   void hold(Viewer& viewer, Mode mode, Phase picture);
   // Puts back one that the viewer held earlier, or none.
@@ -40,7 +41,6 @@ class Reservations {
     Rate streams;
   };
 
-  Reservation reservation_for(const Viewer& viewer, Mode mode, Phase picture) const;
   void count(Film& film, const Reservation& reservation, int sign);
   void end_an_absence();
 

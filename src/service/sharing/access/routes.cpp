@@ -145,6 +145,10 @@ Band band_of(const Passenger& passenger) {
           std::max(passenger.room, passenger.need + kLevel) + 2 * kJitter};
 }
 
+void choose_single_ride(Passenger& passenger, const Timetable& timetable, Time now) {
+  Itinerary(passenger, now).finish(timetable);
+}
+
 void choose_route(std::span<Passenger> passengers, const Timetable& timetable, Thrift thrift,
                   Time now) {
   Passenger& passenger = passengers.front();

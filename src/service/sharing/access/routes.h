@@ -70,5 +70,7 @@ Band band_of(const Passenger& passenger);
 // Sets the route of the first of these, and leaves room on its stream for those behind.
 void choose_route(std::span<Passenger> passengers, const Timetable& timetable, Thrift thrift,
                   Time now);
+// Sets a route of one stream, which brings the film just in time.
+void choose_single_ride(Passenger& passenger, const Timetable& timetable, Time now);
 
 }  // namespace kvod::sharing

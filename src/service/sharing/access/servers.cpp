@@ -242,13 +242,24 @@ void Servers::tell(Seconds stream_worth, int servers) {
 }
 
 void Servers::pass_on(std::span<const AccessId> peers, const Occupancy& occupancy) {
+  pass_on(peers, [&](std::vector<AccessId> some) { return ForPeers{std::move(some), occupancy}; });
+}
+
+void Servers::pass_on(std::span<const AccessId> peers, const ServiceGroupReport& report) {
+  pass_on(peers, [&](std::vector<AccessId> some) {
+    return ServiceGroupReport{report.node, report.shares, std::move(some)};
+  });
+}
+
+void Servers::pass_on(std::span<const AccessId> peers,
+                      const std::function<ToServer(std::vector<AccessId>)>& message_for) {
   constexpr std::size_t kMostPeers = 16;  // so that it fits a datagram
   if (loads_.empty()) return;
   const auto next = loads_.upper_bound(messenger_);
   messenger_ = (next == loads_.end() ? loads_.begin() : next)->first;
   while (!peers.empty()) {
     const auto some = peers.first(std::min(peers.size(), kMostPeers));
-    effects_.send(messenger_, ForPeers{{some.begin(), some.end()}, occupancy});
+    effects_.send(messenger_, message_for({some.begin(), some.end()}));
     peers = peers.subspan(some.size());
   }
 }

@@ -53,8 +53,11 @@ class Servers {
   void tell(Seconds stream_worth, int servers);
   // Through each server in turn, so that none is needed for it.
   void pass_on(std::span<const AccessId> peers, const Occupancy& occupancy);
+  void pass_on(std::span<const AccessId> peers, const ServiceGroupReport& report);
 
  private:
+  void pass_on(std::span<const AccessId> peers,
+               const std::function<ToServer(std::vector<AccessId>)>& message_for);
   std::vector<ServerId> live_holders(const Film& film) const;
   bool is_believed(ServerId server, Time now) const;
   void send(const Film& film, ServerId server, Position position);

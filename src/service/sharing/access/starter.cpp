@@ -141,7 +141,15 @@ class Starter::Trial {
     plant_.sweep(*viewer_.film, now_);
   }
 
-  void add(const Route& route) {
+  // Chooses the passenger's route as if it had none, and adds that to the timetable.
+  void route(Passenger& passenger) {
+    Route old = std::exchange(viewer_.route, {});
+    choose_route({&passenger, 1}, timetable, {}, now_);
+    if (!plant_.service_groups().affords(viewer_, passenger.route)) {
+      choose_single_ride(passenger, timetable, now_);
+    }
+    viewer_.route = std::move(old);
+    const Route& route = passenger.route;
     const auto is_in_band = [this](const Ride& ride) { return band_.contains(ride.phase); };
     ensure(std::ranges::all_of(route, is_in_band), "a trial knows the streams that it changes");
     timetable.add(viewer_, route_ = route);
@@ -154,6 +162,7 @@ class Starter::Trial {
     book_streams(timetable);
     viewer_.asks = budget.book({Plant::asks_of(viewer_, mode)});
     rise_ = budget.reserved() - before_;
+    if (const auto obstacle = judge_for_service_group(mode, picture, start, terms)) return obstacle;
     // A picture that stands still never waits behind the room for a failure.
     const Priority ceiling = viewer_.request->still ? Priority::kFailover : ceiling_of(viewer_);
     if (!budget.admits(ceiling, before_)) return Outcome::kNoRoom;
@@ -186,6 +195,28 @@ class Starter::Trial {
   void book_streams(const Timetable& streams) {
     plant_.book(viewer_, viewer_.route, streams, now_);
     plant_.book(viewer_, route_, streams, now_);
+  }
+
+  // A box that moves or comes home takes no more of its group than it did, and nor does a pause.
+  std::optional<Outcome> judge_for_service_group(Mode mode, Phase picture,
+                                                 std::optional<capacity::StartRate> start,
+                                                 Terms terms) {
+    const bool pauses = viewer_.admitted && mode == Mode::kPause;
+    if (viewer_.box.service_group == nullptr || pauses) return std::nullopt;
+    const bool comes_home = !viewer_.admitted && viewer_.standing == Standing::kHomecoming;
+    const Priority priority = comes_home ? Priority::kFailover : viewer_.request->priority;
+    ServiceGroups& groups = plant_.service_groups();
+    const auto [verdict, takes_more] = groups.judge(
+        viewer_,
+        {viewer_, route_, plant_.reservations().reservation_for(viewer_, mode, picture),
+         Plant::asks_of(viewer_, mode)},
+        priority, now_);
+    if (verdict == HubAccount::Verdict::kFull) return Outcome::kGroupFull;
+    if (verdict == HubAccount::Verdict::kNotYet || (takes_more && !terms.is_first_in_group) ||
+        (start && !groups.fit_start(viewer_, *start, now_))) {
+      return Outcome::kGroupBusy;
+    }
+    return std::nullopt;
   }
 
   HubAccount::Verdict judge_for_hub(Mode mode, Phase picture, Priority priority, double scale) {
@@ -258,10 +289,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   std::optional<capacity::StartRate> rate;
   {
     Trial trial(plant_, viewer, band_of(passenger), now);
-    Route old = std::exchange(viewer.route, {});
-    choose_route({&passenger, 1}, trial.timetable, {}, now);
-    viewer.route = std::move(old);
-    trial.add(passenger.route);
+    trial.route(passenger);
     const BlockIndex backlog = blocks_due(film, passenger.route, now);
     if (backlog > 0) {
       const bool alone = begins_alone(passenger, trial.timetable, now);
@@ -283,7 +311,10 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       note_reading(film, passenger);
       if (rate) {
         const ByteCount owed = bytes_in(backlog * film.timeline.block_length(), film.rate);
-        const auto start = plant_.budget().start(now, owed, *rate);
+        ServiceGroups& groups = plant_.service_groups();
+        const auto start =
+            plant_.budget().start(now, owed, groups.fit_start(viewer, *rate, now).value());
+        groups.add_start(viewer, start, now);
         transport.lease_start(now, rider, start.rate, start.until);
       }
       const bool lands = request.command.in_hand.empty() &&
@@ -389,6 +420,7 @@ void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.since = now;
   count_place(viewer, 1);
   plant_.reservations().hold(viewer, mode, picture);
+  plant_.service_groups().book(viewer, viewer.route, now);
   // The servers need its place only to plan merges, and are told at the title's next regrouping.
   if (!viewer.reported && work_.is_rushed(now)) return;
   if (viewer.film->informed.empty()) {
@@ -404,6 +436,7 @@ void Starter::stop(Viewer& viewer, Time now) {
   plant_.transport().lease_asks(now, rider_of(viewer.id), {});
   if (viewer.admitted) count_place(viewer, -1);
   plant_.reservations().release(viewer);
+  plant_.service_groups().book(viewer, {}, now);
   viewer.picture = Phase::passing(viewer.position(now), now);
   viewer.since = now;
   viewer.mode = Mode::kPause;

@@ -78,6 +78,7 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
   viewer.since = now;
   film.viewers.push_back(&viewer);
   plant_.reservations().arrive(viewer, now);
+  plant_.service_groups().arrive(viewer);
   work_.count_request(now);
   agenda_.note(film, Cause::kStart, now);
 
@@ -176,7 +177,12 @@ void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
 }
 
 void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
-  if (box.hears_groups != viewer.box.hears_groups) {
+  // Starting again would throw away a lead that is still on its way, as it is for long on a slow
+  // line.
+  const auto is_gaining_a_lead = [&] {
+    return viewer.riders() == 1 && plant_.transport().backlog(rider_of(viewer.id)) > ByteCount{};
+  };
+  if (box.hears_groups != viewer.box.hears_groups && !is_gaining_a_lead()) {
     // Its rides are filed under whether they can be shared, so it must start again.
     if (viewer.admitted) displacer_.displace(viewer, now);
     viewer.box.hears_groups = box.hears_groups;
@@ -194,13 +200,15 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
   double change = box.repair_share - viewer.box.repair_share;
   if (change > 0) {
     const Rate unleased = budget.streams() - budget.reserved() - budget.starting();
-    const Rate free = std::min(budget.free_for(Priority::kFailover), unleased);
+    const Rate free = std::min({budget.free_for(Priority::kFailover), unleased,
+                                plant_.service_groups().free_for_repair(viewer)});
     change = std::clamp((free - from_streams(0.001)) / viewer.film->rate, 0.0, change);
   }
   if (!viewer.admitted || std::abs(change) < kWorthChanging) return;
   viewer.box.repair_share += change;
   reserve_afresh(viewer);
   viewer.asks = budget.book({Plant::asks_of(viewer, viewer.mode)});
+  plant_.service_groups().book(viewer, viewer.route, now);
   plant_.transport().lease_asks(now, rider_of(viewer.id), viewer.asks.rate());
 }
 
@@ -275,6 +283,7 @@ void AccessPolicy::State::fill(Time now, const Title& title, Track track, const 
 void AccessPolicy::State::server_up(Time now, ServerId server) {
   servers_.up(server, now);
   plant_.hub().listen();
+  plant_.service_groups().listen(now);
   requests_.start(now);
   for (Film* film : films()) {
     // It may have been down too briefly for the title to notice, and has forgotten its viewers.
@@ -347,6 +356,10 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Occupancy& pee
   plant_.keep_room();
 }
 
+void AccessPolicy::State::on(Time now, ServerId /*server*/, const ServiceGroupReport& report) {
+  plant_.service_groups().hear(report, now);
+}
+
 // A request may be waiting for the very streams that a regrouping would free.
 bool AccessPolicy::State::puts_off_regrouping(Time now) const {
   if (!work_.is_rushed(now)) return false;
@@ -383,6 +396,11 @@ void AccessPolicy::State::begin(Time now) {
     own.hub_had = plant_.hub().had();
     own.on_flash = plant_.on_flash().next_page();
     servers_.pass_on(limits_.peers, own);
+  }
+  if (now >= plant_.service_groups().deadline()) {
+    for (const ServiceGroupReport& report : plant_.service_groups().review(now)) {
+      servers_.pass_on(limits_.peers, report);
+    }
   }
   if (now < price_.deadline()) return;
   memory_.advance(now);
@@ -434,7 +452,8 @@ void AccessPolicy::State::advance(Time now) {
 Time AccessPolicy::State::deadline() const {
   const Time busy =
       std::min({agenda_.next(), guests_.deadline(), requests_.deadline(), price_.deadline()});
-  return std::min(plant_.hub().deadline(), films_.empty() ? kNever : busy);
+  return std::min({plant_.hub().deadline(), plant_.service_groups().deadline(),
+                   films_.empty() ? kNever : busy});
 }
 
 }  // namespace kvod::sharing

@@ -33,6 +33,7 @@ class AccessPolicy::State {
   void on(Time now, ServerId server, const Advice& advice);
   void on(Time now, ServerId server, const Load& load);
   void on(Time now, ServerId server, const Occupancy& peer);
+  void on(Time now, ServerId server, const ServiceGroupReport& report);
 
   void begin(Time now);
   void finish(Time now);

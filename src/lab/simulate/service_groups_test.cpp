@@ -1,0 +1,97 @@
+// Service groups that are offered more than they carry.
+
+#include <gmock/gmock.h>
+
+#include "lab/history/json_file.h"
+#include "lab/report/assess.h"
+#include "lab/simulate/simulate.h"
+#include "lab/simulate/test_support.h"
+
+namespace kvod::lab::simulate {
+namespace {
+
+// The street's boxes have their homes on every node. The town has room for all of its own.
+constexpr std::string_view kStreetAndTown = R"(
+duration_s = 40
+cluster = { servers = 3, access_nodes = 2, server_streams = 300, access_streams = 400, synch_buffer_s = 1500, box_buffer_s = 16, service_groups = [30, 100] }
+catalog = { titles = 60, length_s = 1500, bitrate_kbps = 600 }
+
+[[audience]]
+name = "street"
+viewers = 60
+service_group = 0
+arrive_s = [0, 2]
+start = "spread"
+controls_per_hour = 120
+controls = [{ kind = "jump", to_s = [0, 1200] }, { kind = "pause", mean_for_s = 4 }, { kind = "scan", speed = 8, for_s = 3 }]
+
+[[audience]]
+name = "town"
+viewers = 20
+service_group = 1
+arrive_s = [0, 30]
+start = { at_s = [0, 1200] }
+)";
+
+class ServiceGroups : public testing::Test {
+ protected:
+  void play(const std::vector<std::string>& settings, std::string_view more = "") {
+    report = simulate(parse_scenario(std::string(kStreetAndTown).append(more), settings),
+                      scratch.path());
+    EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+    EXPECT_EQ(report.tally.refused_by_service_group[1], 0);
+    EXPECT_EQ(report.tally.gap_frames, 0);
+  }
+  double street_peak() { return report.tally.peak_by_service_group[0]; }
+
+  // The checker's count for the same history, had the street had that budget.
+  std::uint64_t violations_with_budget(double streams, Promise promise) {
+    const std::filesystem::path file = scratch.path() / "facts.json";
+    auto facts = read_json<nlohmann::json>(file);
+    facts["cluster"]["service_groups"][0] = streams;
+    write_text(file, facts.dump());
+    return assess(scratch.path()).verdict.counts[raw(promise)].value_or(0);
+  }
+
+  Scratch scratch;
+  Report report;
+};
+
+TEST_F(ServiceGroups, AFullOneRefusesNewcomersAndTheCheckerKnowsWhy) {
+  play({});
+  EXPECT_GT(report.tally.refused_by_service_group[0], 0);
+  EXPECT_GT(street_peak(), 25);
+  EXPECT_EQ(report.tally.stall_ms.count, 0);
+  EXPECT_GT(violations_with_budget(20, Promise::kBudget), 0);
+  EXPECT_GT(violations_with_budget(200, Promise::kRefusal), 0);
+}
+
+TEST_F(ServiceGroups, ManyNodesDoNotEachTakeTheLastRoomOfASmallOne) {
+  play({"cluster.access_nodes=8", "cluster.service_groups=[10, 100]", "audience.0.arrive_s=[1, 1]",
+        "audience.0.controls_per_hour=0"});
+  EXPECT_GT(street_peak(), 7);
+  EXPECT_EQ(report.tally.stall_ms.count, 0);
+}
+
+TEST_F(ServiceGroups, KeepTheirBudgetsThroughAFailoverOnSeveralLanes) {
+  play({"cluster.access_nodes=3", "cluster.lanes=3", "audience.0.controls_per_hour=0"},
+       "[[fault]]\nat_s = 15\nfor_s = 8\nkind = 'kill'\ntarget = 'access:0'");
+  EXPECT_GT(report.tally.moves, 10);
+  EXPECT_EQ(report.tally.stall_ms.count, 0);
+}
+
+TEST_F(ServiceGroups, ASharedStreamCountsOnce) {
+  play({"cluster.service_groups=[100, 100]", "audience.0.viewers=250", "audience.0.start=together",
+        "audience.0.titles={ ranks = 1 }", "audience.0.controls_per_hour=0",
+        "audience.0.arrive_s=[0, 20]"});
+  EXPECT_EQ(report.tally.sessions_refused, 0);
+}
+
+TEST_F(ServiceGroups, BlocksOfTheFullBitRateDoNotOverrunASmallOnesQueue) {
+  play({"catalog.bitrate_kbps=6000", "audience.1.viewers=1", "duration_s=25"});
+  EXPECT_EQ(report.tally.stall_ms.count, 0);
+  EXPECT_LE(report.tally.line_overruns, 35) << "of 350,000 packets";
+}
+
+}  // namespace
+}  // namespace kvod::lab::simulate

@@ -1,0 +1,156 @@
+#include "service/sharing/access/service_group_account.h"
+
+#include <cmath>
+
+#include "service/sharing/access/reservation.h"
+
+namespace kvod::sharing {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A report reaches every peer in a small part of this time.
+constexpr Duration kClaimStandsAfter = 100ms;
+constexpr Duration kClaimLapsesAfter = 500ms;
+constexpr AccessId kAfterAllNodes{UINT32_MAX};
+constexpr Rate kNothing = from_streams(0.001);  // leases are rounded to this
+
+// Kept for starts, and for multicast that is catching up. A small group needs a larger share.
+Rate headroom_of(Rate budget) {
+  const double streams = to_streams(budget);
+  return from_streams(std::max({0.5, 0.25 * std::sqrt(streams), 0.05 * streams}));
+}
+
+}  // namespace
+
+void ServiceGroupAccount::hear(AccessId peer, const Share& share, Time now) {
+  peers_[peer] = {share, now};
+}
+
+void ServiceGroupAccount::forget_silent_peers(Time now) {
+  absl::erase_if(peers_, [now](const auto& peer) {
+    return now >= peer.second.heard_at + HubAccount::kSilentAfter;
+  });
+}
+
+void ServiceGroupAccount::take_over(AccessId peer, Rate streams) {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return;
+  Share& share = found->second.share;
+  share.leased -= std::min(share.leased, streams);
+  share.booked -= std::min(share.booked, streams);
+}
+
+Rate ServiceGroupAccount::slack(const Share& own, Priority priority) const {
+  Share all = own;
+  for (const auto& [id, peer] : peers_) {
+    all.booked += peer.share.booked;
+    all.in_crowds += peer.share.in_crowds;
+    all.absent += peer.share.absent;
+    all.guests += peer.share.guests;
+    all.spread = std::max(all.spread, peer.share.spread);
+  }
+  const Rate for_controls = budget_ - headroom_of(budget_) - all.booked - all.spread;
+  if (priority != Priority::kNewcomer) return for_controls;
+  // A box that has left its home without a word is absent there, and a guest elsewhere.
+  const Rate silent = std::max(Rate{}, all.absent - all.guests);
+  return for_controls - std::min(kMostForScattering, all.in_crowds) - silent;
+}
+
+// Half of the headroom is left to multicast that is catching up.
+Rate ServiceGroupAccount::unleased(const Share& own) const {
+  Rate leased = own.leased;
+  for (const auto& [id, peer] : peers_) leased += peer.share.leased;
+  return budget_ - headroom_of(budget_) / 2 - leased;
+}
+
+// Nodes divide it by the loads that they have reported, so that their parts add up. Until their
+// next reports they may lease their claims and half of the slack, which are therefore not spare.
+// Each can always catch up a little, even while boxes that are moving count twice.
+Rate ServiceGroupAccount::spare(const Share& own) const {
+  const auto weight_of = [](const Share& share) { return share.booked + share.in_crowds; };
+  const Rate own_weight = weight_of(told_) + kOneStream;
+  Rate weights = own_weight + static_cast<double>(limits_.peers.size()) * kOneStream;
+  Rate turn = turn_.streams;
+  for (const auto& [id, peer] : peers_) {
+    weights += weight_of(peer.share);
+    turn = std::max(turn, peer.share.turn);
+  }
+  const Rate claimed = claim_.streams + claimed_before(kAfterAllNodes);
+  const Rate rationed = std::max(Rate{}, slack(own, Priority::kControl) - claimed) / 2;
+  const Rate spare = unleased(own) - claimed - rationed - turn;
+  return std::max(spare, headroom_of(budget_) / 4) * (own_weight / weights);
+}
+
+// Turns go by tickets, as in Lamport's bakery. A start has its least rate even if that is not free,
+// or a small group that is full could start nobody.
+std::optional<Rate> ServiceGroupAccount::ask_turn(const Share& own, Rate title,
+                                                  capacity::StartRate wanted, Time now) {
+  const Rate streams = std::max(wanted.least, std::min(wanted.most, unleased(own) - title));
+  if (limits_.peers.empty()) return streams;
+  if (turn_.ticket == 0 || now >= turn_.ends_at) {
+    turn_ = {.ticket = 1, .asked_at = now, .ends_at = now + kClaimLapsesAfter};
+    for (const auto& [id, peer] : peers_) {
+      turn_.ticket = std::max(turn_.ticket, peer.share.ticket + 1);
+    }
+  }
+  turn_.streams = streams;
+  const bool waits = std::ranges::any_of(peers_, [this](const auto& peer) {
+    const std::uint32_t ticket = peer.second.share.ticket;
+    return ticket != 0 && std::pair(ticket, peer.first) < std::pair(turn_.ticket, limits_.id);
+  });
+  if (waits) turn_.ends_at = now + kClaimLapsesAfter;
+  return waits || now < turn_.asked_at + kClaimStandsAfter ? std::nullopt : std::optional(streams);
+}
+
+auto ServiceGroupAccount::judge(const Share& before, const Share& after, Priority priority,
+                                Time now) -> Verdict {
+  // A failure's viewer has its place in the group already, on some peer's last report.
+  if (priority == Priority::kFailover) {
+    return after.leased <= std::max(budget_, before.leased) ? Verdict::kFits : Verdict::kFull;
+  }
+  const Rate left = slack(after, priority);
+  const Rate needed = slack(before, priority) - left;
+  if (needed < kNothing) return Verdict::kFits;
+  if (left < Rate{}) return Verdict::kFull;
+  if (limits_.peers.empty()) return Verdict::kFits;
+  const Rate at_last_report = slack(told_, priority);
+  const Rate ration = HubAccount::part_among(limits_.peers.size()) *
+                      (at_last_report - claimed_before(kAfterAllNodes));
+  return at_last_report - left <= ration ? Verdict::kFits : judge_last_room(needed, left, now);
+}
+
+// If each node took one last request, a small group would overflow. So a node first tells its
+// peers what it means to take. Of claims that cross, that of the lower id wins.
+auto ServiceGroupAccount::judge_last_room(Rate needed, Rate left, Time now) -> Verdict {
+  if (claim_.streams < needed - kNothing) {
+    if (left >= claimed_before(kAfterAllNodes)) claim_ = {needed, now};
+    return Verdict::kNotYet;
+  }
+  const bool stands =
+      now >= claim_.made_at + kClaimStandsAfter && left >= claimed_before(limits_.id);
+  return stands ? Verdict::kFits : Verdict::kNotYet;
+}
+
+Rate ServiceGroupAccount::claimed_before(AccessId node) const {
+  Rate claimed;
+  for (const auto& [id, peer] : peers_) {
+    if (id < node) claimed += peer.share.claimed;
+  }
+  return claimed;
+}
+
+std::optional<ServiceGroupShare> ServiceGroupAccount::take_report(Share own, Time now) {
+  if (now >= claim_.made_at + kClaimLapsesAfter) end_claim();
+  if (now >= turn_.ends_at) turn_ = {};
+  own.claimed = claim_.streams;
+  own.turn = turn_.streams;
+  own.ticket = turn_.ticket;
+  const bool is_empty = own == Share{.group = own.group};
+  told_.group = own.group;
+  if (own == told_ && (is_empty || now < told_at_ + HubAccount::kTellEvery)) return std::nullopt;
+  told_at_ = now;
+  return told_ = own;
+}
+
+}  // namespace kvod::sharing

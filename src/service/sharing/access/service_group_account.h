@@ -1,0 +1,75 @@
+#pragma once
+
+#include "service/capacity/budget.h"
+#include "service/sharing/access/hub_account.h"
+
+namespace kvod::sharing {
+
+// One service group's page in its hub's account. It keeps each peer's latest share, and has one
+// test: all the nodes' shares together fit the group. It needs no room for a failure, since a node
+// that fails stops sending what its peers take over. See journal/service-groups.md.
+class ServiceGroupAccount {
+ public:
+  using Share = ServiceGroupShare;
+  using Verdict = HubAccount::Verdict;
+
+  explicit ServiceGroupAccount(const AccessLimits& limits) : limits_(limits) {}
+
+  void set_budget(Rate streams) { budget_ = streams; }
+  void hear(AccessId peer, const Share& share, Time now);
+  void forget_silent_peers(Time now);
+  // So much of what the peer last reported has come to this node since.
+  void take_over(AccessId peer, Rate streams);
+
+  // What controls, or newcomers, may still take.
+  Rate slack(const Share& own, Priority priority) const;
+  // This node's part of what no node has leased, for starts and for catching up.
+  Rate spare(const Share& own) const;
+  // Of a change to this node's share. One that takes nothing more always fits.
+  Verdict judge(const Share& before, const Share& after, Priority priority, Time now);
+  // The node has taken more of the group, and so has used any claim.
+  void end_claim() { claim_ = {}; }
+
+  // For a start that is more than this node's part of the spare. Nodes take turns at those. Returns
+  // the rate once the turn has come, and must be asked again until then.
+  std::optional<Rate> ask_turn(const Share& own, Rate title, capacity::StartRate wanted, Time now);
+  // Any turn lasts as long as the start that has just begun.
+  void note_start(Time until) { turn_.ends_at = until; }
+
+  // The share to tell the peers now, if it has changed or they have not heard it for long.
+  std::optional<Share> take_report(Share own, Time now);
+  bool has_untold_claim() const {
+    return claim_.streams > told_.claimed || turn_.ticket != told_.ticket;
+  }
+
+ private:
+  struct Peer {
+    Share share;
+    Time heard_at;
+  };
+  struct Claim {
+    Rate streams;
+    Time made_at;
+  };
+  struct Turn {
+    Rate streams;
+    std::uint32_t ticket = 0;
+    Time asked_at;
+    Time ends_at;
+  };
+
+  Rate unleased(const Share& own) const;
+  Verdict judge_last_room(Rate needed, Rate left, Time now);
+  // Of the peers whose ids are under that.
+  Rate claimed_before(AccessId node) const;
+
+  const AccessLimits& limits_;
+  Rate budget_;
+  absl::btree_map<AccessId, Peer> peers_;
+  Share told_;
+  Time told_at_;
+  Claim claim_;
+  Turn turn_;
+};
+
+}  // namespace kvod::sharing

@@ -1,0 +1,92 @@
+#include "service/sharing/access/service_group_ledger.h"
+
+namespace kvod::sharing {
+
+// A box takes the record of its line to its next node, so it reserves the repair that it leases.
+// Guests and a node's own viewers share that node's streams, so a crowd has no home here.
+ServiceGroupLedger::Entry::Entry(const Viewer& viewer, const Route& route,
+                                 const Reservation& its_reservation, Rate its_asks)
+    : title(viewer.film->id),
+      only(viewer.box.hears_groups ? ViewerId{} : viewer.id),
+      reservation(its_reservation),
+      asks(its_asks),
+      is_guest(viewer.box.home.has_value()) {
+  for (const Ride& ride : route) {
+    if (!ride.blocks.empty()) rides.push_back(ride.phase);
+  }
+  reservation.repair = viewer.box.repair_share * reservation.stream;
+  if (reservation.crowd) reservation.crowd->home = {};
+}
+
+auto ServiceGroupLedger::exchange(ViewerId viewer, std::optional<Entry> entry)
+    -> std::optional<Entry> {
+  std::optional<Entry> old;
+  if (auto held = entries_.extract(viewer)) {
+    count(held.mapped(), -1);
+    old = std::move(held.mapped());
+  }
+  if (entry) {
+    count(*entry, 1);
+    entries_.emplace(viewer, *std::move(entry));
+  }
+  return old;
+}
+
+void ServiceGroupLedger::count(const Entry& entry, int sign) {
+  const Reservation& reservation = entry.reservation;
+  for (const Phase phase : entry.rides) {
+    const int others = count_at(riders_, {entry.title, phase, entry.only}, sign);
+    if (others == 0) leased_.count(reservation.stream, sign);
+  }
+  leased_.count(entry.asks, sign);
+  const int others =
+      reservation.crowd ? count_at(crowds_, {entry.title, *reservation.crowd}, sign) : 0;
+  (others == 0 ? reserved_ : in_crowds_).count(reservation.stream, sign);
+  if (others == 1) crowd_streams_.count(reservation.stream, sign);
+  reserved_.count(reservation.repair, sign);
+  paused_.count(reservation.paused, sign);
+  if (entry.is_guest) guests_.count(reservation.stream + reservation.repair, sign);
+}
+
+int ServiceGroupLedger::sole_rides(ViewerId viewer) const {
+  const Entry& entry = entries_.at(viewer);
+  return static_cast<int>(std::ranges::count_if(
+      entry.rides, [&](Phase phase) { return riders_.at({entry.title, phase, entry.only}) == 1; }));
+}
+
+void ServiceGroupLedger::expect_back(Time until) {
+  ensure(!entries_.empty(), "a box is expected back before its viewer is released");
+  absences_.push_back({until, reserved_.value() / static_cast<double>(entries_.size())});
+  absent_.count(absences_.back().streams, 1);
+}
+
+void ServiceGroupLedger::end_an_absence() {
+  if (absences_.empty()) return;
+  absent_.count(absences_.front().streams, -1);
+  absences_.pop_front();
+}
+
+void ServiceGroupLedger::advance(Time now) {
+  while (!absences_.empty() && now >= absences_.front().until) end_an_absence();
+  std::erase_if(starts_, [now](const capacity::Start& start) { return now >= start.until; });
+}
+
+Rate ServiceGroupLedger::starting(Time now) const {
+  Rate rate;
+  for (const capacity::Start& start : starts_) {
+    if (now < start.until) rate += start.rate;
+  }
+  return rate;
+}
+
+ServiceGroupShare ServiceGroupLedger::share(std::size_t peers) const {
+  const auto further_peers = static_cast<double>(std::max<std::size_t>(peers, 1) - 1);
+  return {.leased = leased_.value(),
+          .booked = std::max(leased_.value() + paused_.value(), reserved_.value()),
+          .in_crowds = in_crowds_.value(),
+          .spread = std::min(in_crowds_.value(), further_peers * crowd_streams_.value()),
+          .absent = absent_.value(),
+          .guests = guests_.value()};
+}
+
+}  // namespace kvod::sharing

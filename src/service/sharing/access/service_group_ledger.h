@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+
+#include "service/capacity/total.h"
+#include "service/sharing/access/film.h"
+
+namespace kvod::sharing {
+
+// The leases and reservations of one node's viewers in one service group. A stream counts once,
+// however many of them ride it, and from now on, even if their rides begin later.
+class ServiceGroupLedger {
+ public:
+  // All that one viewer holds.
+  struct Entry {
+    Entry(const Viewer& viewer, const Route& route, const Reservation& its_reservation,
+          Rate its_asks);
+
+    TitleId title;
+    ViewerId only;  // as in VirtualStream
+    absl::InlinedVector<Phase, 2> rides;
+    Reservation reservation;
+    Rate asks;
+    bool is_guest;
+  };
+
+  // Returns the entry that the viewer had.
+  std::optional<Entry> exchange(ViewerId viewer, std::optional<Entry> entry);
+  // Of the streams that the viewer rides, those that nobody else in the group does.
+  int sole_rides(ViewerId viewer) const;
+
+  // One of its boxes has fallen silent, and its place is kept.
+  void expect_back(Time until);
+  void end_an_absence();
+  void add_start(capacity::Start start) { starts_.push_back(start); }
+  void advance(Time now);
+
+  Rate starting(Time now) const;
+  ServiceGroupShare share(std::size_t peers) const;
+
+ private:
+  struct Absence {
+    Time until;
+    Rate streams;
+  };
+
+  void count(const Entry& entry, int sign);
+
+  absl::flat_hash_map<ViewerId, Entry> entries_;
+  absl::btree_map<std::tuple<TitleId, Phase, ViewerId>, int> riders_;
+  absl::btree_map<std::pair<TitleId, Reservation::Crowd>, int> crowds_;
+  capacity::Total leased_;
+  capacity::Total paused_;
+  capacity::Total reserved_;
+  capacity::Total in_crowds_;      // the streams of viewers who count for none of their own
+  capacity::Total crowd_streams_;  // one for each crowd of two or more
+  capacity::Total guests_;
+  capacity::Total absent_;
+  std::deque<Absence> absences_;  // the first to end first
+  std::vector<capacity::Start> starts_;
+};
+
+}  // namespace kvod::sharing

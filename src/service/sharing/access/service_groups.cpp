@@ -1,0 +1,146 @@
+#include "service/sharing/access/service_groups.h"
+
+namespace kvod::sharing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReviewEvery = 100ms;
+constexpr Rate kRounding = from_streams(0.001);  // of a lease
+constexpr double kAmpleRoom = 0.25;              // of a budget
+constexpr double kWorthTelling = 0.05;           // a change in the spare
+// Starts leave this share of the spare to boxes that are owed film.
+constexpr double kAlwaysSpare = 0.2;
+
+}  // namespace
+
+ServiceGroups::Group& ServiceGroups::group_of(const Viewer& viewer) {
+  const ServiceGroup& spec = *viewer.box.service_group;
+  Group& group = groups_.try_emplace(spec.id(), limits_).first->second;
+  if (std::exchange(group.spec, &spec) == nullptr) group.account.set_budget(spec.streams);
+  return group;
+}
+
+void ServiceGroups::rebook(const Viewer& viewer, const Route& route, Time now) {
+  Group& group = group_of(viewer);
+  const ServiceGroupShare before = share_of(group);
+  std::optional<Entry> entry;
+  if (viewer.reservation) entry.emplace(viewer, route, *viewer.reservation, viewer.asks.rate());
+  const bool arrives = !group.ledger.exchange(viewer.id, std::move(entry));
+  const Rate rise = share_of(group).booked - before.booked;
+  if (viewer.request && rise > Rate{}) group.account.end_claim();
+  if (!arrives) return;
+  if (viewer.box.home) group.account.take_over(*viewer.box.home, rise);
+  limit_spare(group, now);
+}
+
+void ServiceGroups::expect_back(const Viewer& viewer, Time now) {
+  const bool keeps_room = viewer.reservation && !limits_.peers.empty() && !viewer.box.home;
+  if (viewer.box.service_group == nullptr || !keeps_room) return;
+  group_of(viewer).ledger.expect_back(now + kTimeToReboot);
+}
+
+void ServiceGroups::arrive(const Viewer& viewer) {
+  const bool is_back = viewer.standing != Standing::kNewcomer && !viewer.box.home;
+  if (viewer.box.service_group != nullptr && is_back) group_of(viewer).ledger.end_an_absence();
+}
+
+ServiceGroups::Judgement ServiceGroups::judge(const Viewer& viewer, Entry wanted, Priority priority,
+                                              Time now) {
+  const bool has_heard_peers = !limits_.restarted || limits_.peers.empty() ||
+                               now - HubAccount::kTellEvery - 2 * kReviewEvery >= listens_since_;
+  if (priority == Priority::kNewcomer && !has_heard_peers) return {Verdict::kNotYet, true};
+  Group& group = group_of(viewer);
+  const ServiceGroupShare before = share_of(group);
+  std::optional<Entry> held = group.ledger.exchange(viewer.id, std::move(wanted));
+  const ServiceGroupShare after = share_of(group);
+  group.ledger.exchange(viewer.id, std::move(held));
+  const Verdict verdict = group.account.judge(before, after, priority, now);
+  if (group.account.has_untold_claim()) review_at_ = now;
+  return {verdict, after.booked > before.booked + kRounding};
+}
+
+bool ServiceGroups::affords(const Viewer& viewer, const Route& route) {
+  if (viewer.box.service_group == nullptr || route.size() < 2) return true;
+  Group& group = group_of(viewer);
+  const Reservation reservation =
+      viewer.reservation.value_or(Reservation{.stream = viewer.film->rate});
+  std::optional<Entry> held =
+      group.ledger.exchange(viewer.id, Entry(viewer, route, reservation, viewer.asks.rate()));
+  const bool affordable =
+      group.ledger.sole_rides(viewer.id) < 2 ||
+      group.account.slack(share_of(group), Priority::kNewcomer) >= kAmpleRoom * group.spec->streams;
+  group.ledger.exchange(viewer.id, std::move(held));
+  return affordable;
+}
+
+Rate ServiceGroups::free_for_repair(const Viewer& viewer) {
+  if (viewer.box.service_group == nullptr) return Rate::unlimited();
+  const Group& group = group_of(viewer);
+  return group.account.slack(share_of(group), Priority::kControl);
+}
+
+std::optional<capacity::StartRate> ServiceGroups::fit_start(const Viewer& viewer,
+                                                            capacity::StartRate rate, Time now) {
+  if (viewer.box.service_group == nullptr) return rate;
+  Group& group = group_of(viewer);
+  const Rate starting = group.ledger.starting(now);
+  Rate room = (1 - kAlwaysSpare) * group.account.spare(share_of(group)) - starting;
+  if (room < rate.least && starting > Rate{}) return std::nullopt;
+  // A failure's viewer cannot wait for a turn, which its dead node may hold.
+  if (room < rate.least && !viewer.restores_film()) {
+    const auto turn = group.account.ask_turn(share_of(group), viewer.film->rate, rate, now);
+    if (group.account.has_untold_claim()) review_at_ = now;
+    if (!turn) return std::nullopt;
+    room = *turn;
+  }
+  rate.most = std::min(rate.most, std::max({room, rate.least, capacity::kLeastStart}));
+  return rate;
+}
+
+void ServiceGroups::add_start(const Viewer& viewer, capacity::Start start, Time now) {
+  if (viewer.box.service_group == nullptr) return;
+  Group& group = group_of(viewer);
+  group.ledger.add_start(start);
+  limit_spare(group, now);
+}
+
+void ServiceGroups::limit_spare(Group& group, Time now) {
+  const Rate all = group.account.spare(share_of(group));
+  const Rate spare = std::max(all - group.ledger.starting(now), kAlwaysSpare * all);
+  if (abs(spare - group.spare) < kWorthTelling * spare) return;
+  transport_.limit_spare(*group.spec, group.spare = spare);
+}
+
+void ServiceGroups::hear(const ServiceGroupReport& report, Time now) {
+  for (const ServiceGroupShare& share : report.shares) {
+    groups_.try_emplace(share.group, limits_).first->second.account.hear(report.node, share, now);
+  }
+}
+
+std::vector<ServiceGroupReport> ServiceGroups::review(Time now) {
+  review_at_ = now + kReviewEvery;
+  std::vector<ServiceGroupReport> reports;
+  for (auto& [id, group] : groups_) {
+    group.account.forget_silent_peers(now);
+    if (group.spec == nullptr) continue;
+    group.ledger.advance(now);
+    limit_spare(group, now);
+    ServiceGroupShare own = share_of(group);
+    own.group = id;
+    const std::optional<ServiceGroupShare> news = group.account.take_report(own, now);
+    if (!news) continue;
+    if (reports.empty() || reports.back().shares.size() == ServiceGroupReport::kMostShares) {
+      reports.push_back({.node = limits_.id});
+    }
+    reports.back().shares.push_back(*news);
+  }
+  return reports;
+}
+
+Rate ServiceGroups::leased(const ServiceGroup& group) const {
+  const auto found = groups_.find(group.id());
+  return found == groups_.end() ? Rate{} : share_of(found->second).leased;
+}
+
+}  // namespace kvod::sharing

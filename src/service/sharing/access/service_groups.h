@@ -1,0 +1,76 @@
+#pragma once
+
+#include "service/sharing/access/service_group_account.h"
+#include "service/sharing/access/service_group_ledger.h"
+
+namespace kvod::sharing {
+
+// Holds a node's viewers to the budgets of their service groups. For a viewer who is in none, each
+// call does nothing and each test passes.
+class ServiceGroups {
+ public:
+  using Verdict = ServiceGroupAccount::Verdict;
+  using Entry = ServiceGroupLedger::Entry;
+
+  ServiceGroups(const AccessLimits& limits, Streams& transport)
+      : limits_(limits), transport_(transport) {}
+
+  // Books this route and the viewer's reservation. A viewer with no reservation holds nothing.
+  void book(const Viewer& viewer, const Route& route, Time now) {
+    if (viewer.box.service_group != nullptr) rebook(viewer, route, now);
+  }
+  // As in Reservations.
+  void expect_back(const Viewer& viewer, Time now);
+  void arrive(const Viewer& viewer);
+
+  // Of the viewer's holding `wanted` in place of what it holds. The viewer must be in a group.
+  struct Judgement {
+    Verdict verdict;
+    bool takes_more;
+  };
+  Judgement judge(const Viewer& viewer, Entry wanted, Priority priority, Time now);
+  // A viewer who follows a stream for another group's viewers saves its node a stream, but costs
+  // its own group two. Only a group with ample room can afford such a route.
+  bool affords(const Viewer& viewer, const Route& route);
+  // What the viewer's lease for repair may still rise by.
+  Rate free_for_repair(const Viewer& viewer);
+
+  // The start, as far as the group has room for it now. None if it must wait for others to end.
+  std::optional<capacity::StartRate> fit_start(const Viewer& viewer, capacity::StartRate rate,
+                                               Time now);
+  void add_start(const Viewer& viewer, capacity::Start start, Time now);
+
+  // The node has reached a server, through which its peers can be heard.
+  void listen(Time now) { listens_since_ = std::min(listens_since_, now); }
+  void hear(const ServiceGroupReport& report, Time now);
+  // At the deadline. Returns what the peers are to be told.
+  std::vector<ServiceGroupReport> review(Time now);
+  Time deadline() const { return groups_.empty() ? kNever : review_at_; }
+
+  Rate leased(const ServiceGroup& group) const;
+
+ private:
+  struct Group {
+    explicit Group(const AccessLimits& limits) : account(limits) {}
+
+    const ServiceGroup* spec = nullptr;  // until a viewer comes, only peers have spoken of it
+    ServiceGroupAccount account;
+    ServiceGroupLedger ledger;
+    Rate spare;  // as transport was last told
+  };
+
+  Group& group_of(const Viewer& viewer);
+  ServiceGroupShare share_of(const Group& group) const {
+    return group.ledger.share(limits_.peers.size());
+  }
+  void rebook(const Viewer& viewer, const Route& route, Time now);
+  void limit_spare(Group& group, Time now);
+
+  const AccessLimits& limits_;
+  Streams& transport_;
+  std::map<ServiceGroupId, Group> groups_;
+  Time listens_since_ = kNever;
+  Time review_at_{};
+};
+
+}  // namespace kvod::sharing
