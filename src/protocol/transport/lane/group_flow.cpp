@@ -3,7 +3,7 @@
 namespace kvod::transport {
 namespace {
 
-constexpr int kTrainsMadeUp = 2;
+constexpr int kTrainsMadeUp = 2;  // short ones
 constexpr Duration kFarBehind = std::chrono::milliseconds(150);
 constexpr Duration kBehind = std::chrono::milliseconds(20);
 
@@ -69,7 +69,7 @@ Trains GroupFlow::take(const Turn& turn) {
   const Time now = turn.now;
   std::size_t most = turn.most;
   if (film_->sent() == 0) begin_block(now);
-  most = std::min(most, hop_.to_boxes() ? group_train(hop_, narrowest_)
+  most = std::min(most, hop_.to_boxes() ? short_trains_in_one() * group_train(hop_, narrowest_)
                                         : longest_train(hop_, sharing::kUsualLine));
   // Film and parity have different payers, so they go in different trains.
   if (!film_->only_parity_left()) most = std::min(most, film_->block().count() - film_->sent());
@@ -95,6 +95,10 @@ void GroupFlow::begin_block(Time now) {
   scheduled_at_ = std::max(scheduled_at_, backlog_.course().due_at(block));
 }
 
+std::size_t GroupFlow::short_trains_in_one() const {
+  return load_.long_until == kNever ? GroupLoad::kLongTrain : 1;
+}
+
 // With one short train a turn, a node whose turns are long would never catch up. But trains that go
 // together can overfill a line's queue, so a group that was only held up for a moment sends none.
 void GroupFlow::pace(const Turn& turn, double bytes) {
@@ -103,7 +107,7 @@ void GroupFlow::pace(const Turn& turn, double bytes) {
   set_load((behind ? GroupLoad::kCatchUpSpeed : GroupLoad::kUsualSpeed) * normal_bytes_per_s_);
   scheduled_at_ += to_duration(bytes / (GroupLoad::kUsualSpeed * normal_bytes_per_s_));
   const Duration train = to_duration(bytes / load_.bytes_per_s);
-  const Duration made_up = far_behind ? kTrainsMadeUp * train : train / 4;
+  const Duration made_up = (far_behind ? kTrainsMadeUp * train : train / 4) / short_trains_in_one();
   pace_at_ = std::max({pace_at_, turn.meant_for, turn.now - made_up}) + train;
 }
 

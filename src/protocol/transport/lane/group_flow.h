@@ -9,7 +9,7 @@
 
 namespace kvod::transport {
 
-// A shared stream's multicast. To boxes it goes in short trains at a little over normal speed, and
+// A shared stream's multicast. To boxes it goes in even trains at a little over normal speed, and
 // never waits for anybody's line. The stream's lease pays for the film, and its hearers' leases for
 // the parity.
 class GroupFlow final : public Flow {
@@ -33,6 +33,7 @@ class GroupFlow final : public Flow {
 
  private:
   void begin_block(Time now);
+  std::size_t short_trains_in_one() const;
   void pace(const Turn& turn, double bytes);
   void set_load(double bytes_per_s);
 

@@ -7,8 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A switch goes on sending a group for 2 s after the box has left it, and the box is told late.
-constexpr Duration kLeaving = 2200ms;
 constexpr Duration kLastTrain = 20ms;  // of a group that has ended may still be in the queue
 
 }  // namespace
@@ -31,7 +29,7 @@ std::size_t HeardGroups::forget_silent(Time now) {
   std::erase_if(heard_, [&](const Heard& heard) {
     if (heard.group->bytes_per_s > 0) return heard.left_at <= now - kLeaving;
     if (heard.left_at > now - kLastTrain) return false;
-    ++ended;
+    ended += heard.group->trains(now);
     return true;
   });
   return ended;
@@ -48,6 +46,12 @@ std::size_t HeardGroups::foreign(Time now) const {
 }
 
 std::size_t HeardGroups::count(Time now) const { return heard_.size() + foreign(now); }
+
+std::size_t HeardGroups::trains(Time now) const {
+  std::size_t trains = foreign(now);
+  for (const Heard& heard : heard_) trains += heard.group->trains(now);
+  return trains;
+}
 
 double HeardGroups::load(Time now, double title_bytes, Left left) const {
   double load = static_cast<double>(foreign(now)) * title_bytes;

@@ -139,6 +139,11 @@ void Lane::obey(Time /*now*/, order::FitGroup& order) {
   groups_.at(order.id.serial).flow->fit(order.line);
 }
 
+void Lane::obey(Time now, order::GroupTrains& order) {
+  groups_.at(order.group.serial).load->long_until =
+      order.are_long ? kNever : now + GroupLoad::kLongestPause;
+}
+
 void Lane::obey(Time /*now*/, order::Load& order) {
   const auto group = groups_.find(order.group.serial);
   if (group != groups_.end()) group->second.load->bytes_per_s = order.bytes_per_s;

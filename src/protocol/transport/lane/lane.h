@@ -70,6 +70,7 @@ class Lane {
   void obey(Time now, order::OpenGroup& order);
   void obey(Time now, order::CloseGroup& order);
   void obey(Time now, order::FitGroup& order);
+  void obey(Time now, order::GroupTrains& order);
   void obey(Time now, order::Load& order);
   void obey(Time now, order::Add& order);
   void obey(Time now, order::Deliver& order);

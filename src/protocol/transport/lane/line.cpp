@@ -31,6 +31,13 @@ std::size_t group_train(const Hop& hop, LineCapacity line) {
   return std::min(line.group_train(), longest_train(hop, line.rate));
 }
 
+// A box takes a much longer pause for a loss.
+bool suits_long_trains(const Hop& hop, Rate title) {
+  constexpr std::size_t kPackets = GroupLoad::kLongTrain * LineCapacity{}.group_train();
+  return hop.to_boxes() && kPackets <= longest_train(hop, sharing::kUsualLine) &&
+         kPackets * wire::kMaxPayload <= to_seconds(GroupLoad::kLongestPause) * hop.bytes_at(title);
+}
+
 // Private film that has filled the line since a group ended has kept that group's last train in the
 // queue, so the train is charged to it.
 void Line::forget_silent(Time now) {
@@ -46,7 +53,7 @@ void Line::forget_silent(Time now) {
 Time Line::open_at(Time now, Haste haste) {
   forget_silent(now);
   if (haste == Haste::kStarting) {
-    const std::size_t taken = train(now) + groups_.count(now) * group_train(hop_, capacity_);
+    const std::size_t taken = train(now) + groups_.trains(now) * group_train(hop_, capacity_);
     const std::size_t close = capacity_.close_train();
     const auto spare = static_cast<double>(close - std::min(taken, close));
     const Duration early = time_for(now, spare * wire::kMaxPayload, Left::kStopped);
@@ -58,7 +65,7 @@ Time Line::open_at(Time now, Haste haste) {
 }
 
 std::size_t Line::train(Time now) const {
-  const std::size_t taken = groups_.count(now) * capacity_.group_train();
+  const std::size_t taken = groups_.trains(now) * capacity_.group_train();
   const std::size_t close = capacity_.close_train();
   const std::size_t fits = taken == 0 && now >= pace_at_ + kRest
                                ? capacity_.queue

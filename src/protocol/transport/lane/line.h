@@ -9,6 +9,8 @@ namespace kvod::transport {
 std::size_t longest_train(const Hop& hop, Rate line);
 // The same for a group, given the narrowest of its boxes' lines.
 std::size_t group_train(const Hop& hop, LineCapacity line);
+// Whether a group of such a title may ever send long trains.
+bool suits_long_trains(const Hop& hop, Rate title);
 
 enum class Haste : std::uint8_t {
   kNone,      // it waits for the queue to empty, so that it can be longer, which costs less

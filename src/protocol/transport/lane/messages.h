@@ -121,6 +121,10 @@ struct FitGroup {
   BacklogId id;
   LineCapacity line;
 };
+struct GroupTrains {
+  BacklogId group;
+  bool are_long;
+};
 struct Load {
   BacklogId group;
   double bytes_per_s;
@@ -213,7 +217,7 @@ using Order = std::variant<order::AddReceiver, order::RemoveReceiver, order::Des
                            order::ShareLine, order::WatchLine, order::LeaseAsks, order::LeaseStart,
                            order::FinishShowing, order::RetireFeed, order::OpenRide,
                            order::CloseRide, order::OpenGroup, order::CloseGroup, order::FitGroup,
-                           order::Load, order::Add, order::Deliver, order::Skip,
+                           order::GroupTrains, order::Load, order::Add, order::Deliver, order::Skip,
                            order::ChargeParity, order::PayParity, order::Ask, order::DeliverAsked,
                            order::TrimAsk, order::Limits, order::LimitServiceGroup, order::GiveWay>;
 

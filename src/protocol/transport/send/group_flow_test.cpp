@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "base/core/random.h"
 #include "protocol/transport/send/test_plant.h"
 
 namespace kvod::transport::test {
@@ -42,6 +43,56 @@ TEST_F(HeldUpNode, CatchesUpWithoutOverfillingALinesQueue) {
 TEST_F(HeldUpNode, ExpectedToFailOverfillsNoQueueWhenEveryTurnIsLate) {
   for (int turn = 0; turn < 50; ++turn) hold_up(35ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(plant.boxes[1].longest_queue, kQueueBytes), "longest_queue");
+}
+
+TEST(LongTrains, AGroupSendsThemWhileItHasItsLinesToItself) {
+  Plant plant(100, 3, 6000);
+  const auto trains_a_block = [&] {
+    plant.run(3s);
+    plant.multicast_at.clear();
+    plant.run(to_duration(5 * kBlock));
+    return static_cast<double>(plant.multicast_at.size()) / 5;
+  };
+  plant.open(1, -0.3);
+  for (const ReceiverId box : {1, 2, 3}) plant.ride(1, box, 0);
+  EXPECT_NEAR(trains_a_block(), 12, 1.5);
+
+  plant.open(2, 500 * kBlock - 0.3);
+  plant.ride(2, 1, 500);
+  EXPECT_NEAR(trains_a_block(), 34, 2);
+  plant.sender.close(plant.now, StreamId{2});
+  plant.run(1s);
+  EXPECT_NEAR(trains_a_block(), 12, 1.5);
+}
+
+// Now and then a box jumps to another crowd, or is sent a patch, at its line's full speed.
+TEST(LongTrains, OverfillNoQueueAsBoxesComeAndGo) {
+  constexpr ReceiverId kBoxes = 9;
+  constexpr std::uint32_t kStreams = 3;
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Random random(seed);
+    Plant plant(200, kBoxes, 6000, {.count = seed % 2 * 3});
+    std::vector<Phase> phases;
+    for (std::uint32_t stream = 0; stream < kStreams; ++stream) {
+      phases.push_back(plant.open(stream, 1000 * stream + random.between(10, 11)));
+    }
+    const auto ride = [&](std::uint32_t stream, ReceiverId box, BlockIndex blocks) {
+      const auto first = static_cast<BlockIndex>(phases[stream].position_at(plant.now) / kBlock) - 3;
+      plant.ride(stream, box, first, std::min(first + blocks, kBlocks));
+    };
+    for (ReceiverId box = 1; box <= kBoxes; ++box) ride(box % kStreams, box, kBlocks);
+    for (int step = 0; step < 20; ++step) {
+      plant.run(to_duration(random.between(0, 6)));
+      const auto box = static_cast<ReceiverId>(1 + random.next() % kBoxes);
+      const bool jumps = random.chance(0.7);
+      if (jumps) plant.sender.drop(plant.now, sharing::RiderId{box});
+      ride(random.next() % kStreams, box, jumps ? kBlocks : 10);
+      plant.sender.lease_start(plant.now, sharing::RiderId{box}, from_streams(7), plant.now + 400ms);
+    }
+    for (const auto& [id, box] : plant.boxes) {
+      EXPECT_LE(box.longest_queue, kQueueBytes) << "seed " << seed << ", box " << id;
+    }
+  }
 }
 
 TEST(SharedLoss, APacketThatAllRidersLostIsSentAgainOnce) {

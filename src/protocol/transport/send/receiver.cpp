@@ -45,22 +45,30 @@ void Receiver::describe() {
 }
 
 // Only a box's line is paced, and only pacing makes a line forget the groups that it has left.
-void Receiver::join(const Group& group) {
+void Receiver::join(Time now, Group& group) {
   ++version_;
   groups_.push_back(group.address);
   describe();
   if (!hop_.to_boxes()) return;
   heard_.join(group.load);
+  if (group.trains) trains_.push_back(&*group.trains);
+  if (heard_.count(now) > 1 || line_.is_narrow()) shorten_trains(now);
   tell_lanes(order::Seat{id_, group.id, true});
 }
 
-void Receiver::leave(Time now, const Group& group) {
+void Receiver::leave(Time now, Group& group) {
   ++version_;
   groups_.erase(std::ranges::find(groups_, group.address));
   describe();
   if (!hop_.to_boxes()) return;
   heard_.leave(now, *group.load);
+  shorten_trains(now);
+  if (group.trains) std::erase(trains_, &*group.trains);
   tell_lanes(order::Seat{id_, group.id, false});
+}
+
+void Receiver::shorten_trains(Time now) {
+  for (TrainLength* trains : trains_) trains->shorten(now);
 }
 
 void Receiver::confirm(Version version) {

@@ -6,6 +6,7 @@
 
 #include "protocol/transport/lane/heard_groups.h"
 #include "protocol/transport/send/lane_set.h"
+#include "protocol/transport/send/train_length.h"
 #include "service/capacity/repair_share.h"
 
 namespace kvod::transport {
@@ -44,9 +45,11 @@ class Receiver {
     BacklogId id;
     Address address;
     std::shared_ptr<GroupLoad> load;
+    std::optional<TrainLength> trains;  // none if they are always short
   };
-  void join(const Group& group);
-  void leave(Time now, const Group& group);
+  // The group must last until it is left.
+  void join(Time now, Group& group);
+  void leave(Time now, Group& group);
   bool has_room_for_group(Time now) { return heard_.has_room(now); }
   const std::vector<Address>& groups() const { return groups_; }
   Version version() const { return version_; }
@@ -71,6 +74,7 @@ class Receiver {
  private:
   void tell_lanes(const Order& order);
   void describe();
+  void shorten_trains(Time now);
 
   const Hop& hop_;
   LaneSet& lanes_;
@@ -84,6 +88,7 @@ class Receiver {
   order::Describe described_;
   std::vector<Address> groups_;  // one that it has joined twice is listed twice
   HeardGroups heard_;
+  std::vector<TrainLength*> trains_;  // of its groups
   Time line_busy_until_ = kNever;
 };
 

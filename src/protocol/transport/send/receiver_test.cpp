@@ -17,8 +17,8 @@ TEST(Receiver, OnTheCoreKeepsNothingOfAGroupThatItHasLeft) {
   Unplugged network;
   LaneSet lanes(core, network, nullptr);
   Receiver node(core, lanes, 1, {}, 0);
-  const Receiver::Group group{.load = std::make_shared<GroupLoad>()};
-  node.join(group);
+  Receiver::Group group{.load = std::make_shared<GroupLoad>()};
+  node.join(Time{}, group);
   node.leave(Time{}, group);
   EXPECT_EQ(group.load.use_count(), 1);
 }

@@ -5,6 +5,7 @@
 
 #include "base/core/error.h"
 #include "base/core/prefetch.h"
+#include "protocol/transport/lane/line.h"
 #include "protocol/transport/lane/shared_repair.h"
 
 namespace kvod::transport {
@@ -228,7 +229,19 @@ void Stream::release(Time now, BlockIndex block) {
       ride.backlog.add(one, &ride == payee ? std::optional(lease) : std::nullopt);
     }
   }
-  if (shared) group_->backlog.add(one, lease, hearers);
+  if (!shared) return;
+  group_->backlog.add(one, lease, hearers);
+  if (group_->trains) choose_trains(now);
+}
+
+// Beside long trains a box's private film goes in short ones, which would undo the gain.
+void Stream::choose_trains(Time now) {
+  const auto needs_its_queue = [](const Ride& ride) {
+    return ride.joined_in != 0 && (ride.rider.rides.size() > 1 || !ride.backlog.empty() ||
+                                   ride.rider.receiver.line().is_narrow());
+  };
+  TrainLength& trains = *group_->trains;
+  std::ranges::any_of(rides(), needs_its_queue) ? trains.shorten(now) : trains.lengthen(now);
 }
 
 // The group's source has held it up, and a block that is added now would be late too.
@@ -311,6 +324,7 @@ bool Stream::form_group() {
   group_ = std::make_unique<Group>(around_.depot, lane, course_, *address,
                                    GroupLoad::kUsualSpeed * around_.hop.bytes_at(course_.rate));
   lanes.post_to_all(order::OpenGroup{group_->id, *address, course_});
+  if (suits_long_trains(around_.hop, course_.rate)) group_->trains.emplace(lanes, group_->id);
   return true;
 }
 
@@ -330,7 +344,7 @@ void Stream::seat(Time now, Ride& ride, bool member) {
   if (member == (ride.joined_in != 0)) return;
   Receiver& receiver = ride.rider.receiver;
   if (member) {
-    receiver.join(*group_);
+    receiver.join(now, *group_);
   } else {
     receiver.leave(now, *group_);
   }

@@ -113,6 +113,7 @@ class Stream : public Timer {
   Time regroup(Time now);
   bool form_group();
   void dissolve_group();
+  void choose_trains(Time now);
   bool is_in_arrears(Time now) const;
   void skip_what_nobody_can_use(Time now);
   bool awaits_group(const Ride& ride) const;
