@@ -64,13 +64,16 @@ Time Line::open_at(Time now, Haste haste) {
   return rests ? pace_at_ + kRest : pace_at_ - kTick;
 }
 
+// Close trains leave room for what private film gains when one is early or late. Groups slow that
+// film, so beside them it needs less of such room.
 std::size_t Line::train(Time now) const {
   const std::size_t taken = groups_.trains(now) * capacity_.group_train();
-  const std::size_t close = capacity_.close_train();
-  const std::size_t fits = taken == 0 && now >= pace_at_ + kRest
-                               ? capacity_.queue
-                               : close - std::min(taken, close - capacity_.shortest_train());
-  return std::min(fits, longest_train(hop_, rate()));
+  const std::size_t longest = longest_train(hop_, rate());
+  if (taken == 0 && now >= pace_at_ + kRest) return std::min(capacity_.queue, longest);
+  const double slowed = 1 - private_rate(now, Left::kFlowing) / hop_.line_bytes(rate());
+  const auto room = static_cast<double>(capacity_.queue - capacity_.close_train());
+  const std::size_t close = capacity_.close_train() + static_cast<std::size_t>(std::max(0.0, slowed * room));
+  return std::min(close - std::min(taken, close - capacity_.shortest_train()), longest);
 }
 
 void Line::carry(Time now, double bytes) {
@@ -88,12 +91,16 @@ void Line::note_departure(Time at) {
 }
 
 Duration Line::time_for(Time now, double bytes, Left left) const {
+  return to_duration(bytes / private_rate(now, left));
+}
+
+double Line::private_rate(Time now, Left left) const {
   const double line = hop_.line_bytes(rate());
   const double free = kFull * line - groups_.load(now, hop_.bytes_at(title_), left);
   const double least = groups_.most() == 0
                            ? kLeastSpeed * hop_.bytes_at(title_)
                            : kLeastPrivate * static_cast<double>(groups_.most()) * line;
-  return to_duration(bytes / std::max(free, least));
+  return std::max(free, least);
 }
 
 }  // namespace kvod::transport

@@ -43,6 +43,7 @@ class Line {
 
   void forget_silent(Time now);
   Duration time_for(Time now, double bytes, Left left) const;
+  double private_rate(Time now, Left left) const;  // in bytes a second
 
   const Hop& hop_;
   LineCapacity capacity_;
