@@ -25,6 +25,7 @@ Receiver::Receiver(const Hop& hop, LaneSet& lanes, ReceiverId id, Address addres
       lanes_(lanes),
       id_(id),
       line_(appetite.line),
+      service_group_(appetite.service_group),
       lane_(lane_of(hop.first_rider_of(id), lanes.size())),
       version_(version),
       seen_(version),
@@ -52,7 +53,7 @@ void Receiver::join(Time now, Group& group) {
   if (!hop_.to_boxes()) return;
   heard_.join(group.load);
   if (group.trains) trains_.push_back(&*group.trains);
-  if (heard_.count(now) > 1 || line_.is_narrow()) shorten_trains(now);
+  if (heard_.count(now) > 1 || !takes_long_trains()) shorten_trains(now);
   tell_lanes(order::Seat{id_, group.id, true});
 }
 

@@ -62,6 +62,8 @@ class Receiver {
   std::optional<Phase> picture() const { return picture_; }  // a node has many, and so none
 
   LineCapacity line() const { return line_; }
+  // A narrow line has no room for them, nor has a queue that a service group shares.
+  bool takes_long_trains() const { return !line_.is_narrow() && service_group_ == ServiceGroupId{}; }
   // Another node may be sending to the box for a while yet.
   void share_line(Time now);
   // Until this, and the lane's answer, the line is taken to be busy.
@@ -80,6 +82,7 @@ class Receiver {
   LaneSet& lanes_;
   ReceiverId id_;
   LineCapacity line_;
+  ServiceGroupId service_group_;
   LaneIndex lane_;
   Version version_;
   Version seen_;

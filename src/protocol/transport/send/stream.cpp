@@ -238,7 +238,7 @@ void Stream::release(Time now, BlockIndex block) {
 void Stream::choose_trains(Time now) {
   const auto needs_its_queue = [](const Ride& ride) {
     return ride.joined_in != 0 && (ride.rider.rides.size() > 1 || !ride.backlog.empty() ||
-                                   ride.rider.receiver.line().is_narrow());
+                                   !ride.rider.receiver.takes_long_trains());
   };
   TrainLength& trains = *group_->trains;
   std::ranges::any_of(rides(), needs_its_queue) ? trains.shorten(now) : trains.lengthen(now);
