@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRest = 5ms;
 constexpr Seconds kLongestTrain = 0.0105;
+constexpr std::size_t kMostForOneCall = 45;  // packets in 64 KiB, each with a relay's header
 
 constexpr double kFull = 0.99;  // the most of a line that is ever used
 // Groups seldom all catch up at once. So for each group that a line has room for, this share of the
@@ -24,7 +25,7 @@ constexpr double kLeastSpeed = 1.3;
 std::size_t longest_train(const Hop& hop, Rate line) {
   const double packets = kLongestTrain * hop.line_bytes(line) / wire::kMaxPayload;
   constexpr LineCapacity kUsual;
-  return std::clamp(static_cast<std::size_t>(packets), kUsual.shortest_train(), kUsual.queue);
+  return std::clamp(static_cast<std::size_t>(packets), kUsual.shortest_train(), hop.to_boxes() ? kUsual.queue : kMostForOneCall);
 }
 
 std::size_t group_train(const Hop& hop, LineCapacity line) {
