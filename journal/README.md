@@ -86,6 +86,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Cheaper simulated boxes](cheaper-boxes.md)
 - [Where Friday's cores go](where-fridays-cores-go.md)
 - [The cost of bytes: why a node is dearer than its model](the-cost-of-bytes.md)
+- [Fewer trains to groups, and beside them](fewer-trains.md)
 - [Film on its way in: a node's reading, a server's blocks, and flash](reading-and-sealing.md)
 
 ## The box

@@ -27,7 +27,7 @@ The servers' cost, which no switch touched, scales each row.
 | Change | Head | Lanes | Reading | Verdict |
 |---|---|---|---|---|
 | None | 105 | 264 | 111 | |
-| Lanes nap for 2 ms | | 244 | | **Taken** |
+| Lanes nap for 2 ms | | 244 | | **Taken**, but not during a start |
 | Lanes nap for 4 ms | | 237 | | A start's trains are 7 ms apart, and would be a tenth slower |
 | Readers nap for 4 ms | | | 94 | **Taken**, where sockets are granted their buffers |
 | The head naps for 2 ms | 93 | | | **Taken** |

@@ -21,7 +21,7 @@ struct GroupLoad {
   // The most that it may have in a line's queue, in short trains.
   std::size_t trains(Time now) const { return now < long_until ? kLongTrain : 1; }
 
-  double bytes_per_s = 0;  // none once the group has ended
+  double bytes_per_s = 0;         // none once the group has ended
   Time long_until = Time::min();  // kNever while it sends long trains
 };
 

@@ -25,7 +25,8 @@ constexpr double kLeastSpeed = 1.3;
 std::size_t longest_train(const Hop& hop, Rate line) {
   const double packets = kLongestTrain * hop.line_bytes(line) / wire::kMaxPayload;
   constexpr LineCapacity kUsual;
-  return std::clamp(static_cast<std::size_t>(packets), kUsual.shortest_train(), hop.to_boxes() ? kUsual.queue : kMostForOneCall);
+  return std::clamp(static_cast<std::size_t>(packets), kUsual.shortest_train(),
+                    hop.to_boxes() ? kUsual.queue : kMostForOneCall);
 }
 
 std::size_t group_train(const Hop& hop, LineCapacity line) {
@@ -73,7 +74,8 @@ std::size_t Line::train(Time now) const {
   if (taken == 0 && now >= pace_at_ + kRest) return std::min(capacity_.queue, longest);
   const double slowed = 1 - private_rate(now, Left::kFlowing) / hop_.line_bytes(rate());
   const auto room = static_cast<double>(capacity_.queue - capacity_.close_train());
-  const std::size_t close = capacity_.close_train() + static_cast<std::size_t>(std::max(0.0, slowed * room));
+  const std::size_t close =
+      capacity_.close_train() + static_cast<std::size_t>(std::max(0.0, slowed * room));
   return std::min(close - std::min(taken, close - capacity_.shortest_train()), longest);
 }
 

@@ -72,12 +72,13 @@ TEST(LongTrains, OverfillNoQueueAsBoxesComeAndGo) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     Random random(seed);
     Plant plant(200, kBoxes, 6000, {.count = seed % 2 * 3});
-    std::vector<Phase> phases;
+    std::array<Phase, kStreams> phases;
     for (std::uint32_t stream = 0; stream < kStreams; ++stream) {
-      phases.push_back(plant.open(stream, 1000 * stream + random.between(10, 11)));
+      phases[stream] = plant.open(stream, 1000 * stream + random.between(10, 11));
     }
     const auto ride = [&](std::uint32_t stream, ReceiverId box, BlockIndex blocks) {
-      const auto first = static_cast<BlockIndex>(phases[stream].position_at(plant.now) / kBlock) - 3;
+      const auto first =
+          static_cast<BlockIndex>(phases[stream].position_at(plant.now) / kBlock) - 3;
       plant.ride(stream, box, first, std::min(first + blocks, kBlocks));
     };
     for (ReceiverId box = 1; box <= kBoxes; ++box) ride(box % kStreams, box, kBlocks);
@@ -87,7 +88,8 @@ TEST(LongTrains, OverfillNoQueueAsBoxesComeAndGo) {
       const bool jumps = random.chance(0.7);
       if (jumps) plant.sender.drop(plant.now, sharing::RiderId{box});
       ride(random.next() % kStreams, box, jumps ? kBlocks : 10);
-      plant.sender.lease_start(plant.now, sharing::RiderId{box}, from_streams(7), plant.now + 400ms);
+      plant.sender.lease_start(plant.now, sharing::RiderId{box}, from_streams(7),
+                               plant.now + 400ms);
     }
     for (const auto& [id, box] : plant.boxes) {
       EXPECT_LE(box.longest_queue, kQueueBytes) << "seed " << seed << ", box " << id;

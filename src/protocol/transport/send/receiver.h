@@ -63,7 +63,9 @@ class Receiver {
 
   LineCapacity line() const { return line_; }
   // A narrow line has no room for them, nor has a queue that a service group shares.
-  bool takes_long_trains() const { return !line_.is_narrow() && service_group_ == ServiceGroupId{}; }
+  bool takes_long_trains() const {
+    return !line_.is_narrow() && service_group_ == ServiceGroupId{};
+  }
   // Another node may be sending to the box for a while yet.
   void share_line(Time now);
   // Until this, and the lane's answer, the line is taken to be busy.
