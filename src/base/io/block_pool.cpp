@@ -20,8 +20,6 @@ constexpr std::size_t kTouchingThreads = 8;
 // So many blocks that have rested are kept whole, for the next one of their size. The best fit's
 // tree lies within the blocks, so each step through it misses the cache.
 constexpr std::size_t kMostReady = 128;
-// The kernel copies up to a fifth faster between blocks that are aligned alike.
-constexpr std::size_t kCacheLine = 64;
 
 // Up by less than a hundredth, so that real films' blocks come in few sizes too.
 std::size_t rounded(std::size_t bytes) {
@@ -73,9 +71,9 @@ struct BlockPool::State {
       resting.erase(block);
       return address;
     }
-    if (void* address = best_fit.allocate_aligned(bytes, kCacheLine, std::nothrow)) return address;
+    if (void* address = best_fit.allocate(bytes, std::nothrow)) return address;
     join_rested(now, 0);
-    return best_fit.allocate_aligned(bytes, kCacheLine, std::nothrow);
+    return best_fit.allocate(bytes, std::nothrow);
   }
 
   // Gives the best fit all that have rested, but for the last `keep`.
