@@ -45,25 +45,46 @@ At 25,000, once a ramp of 7,000 openings a second has overloaded the store:
 
 The second row showed the limit of 128 keys. A node has one batch out at a time, so when an answer takes over 285 ms it falls behind for good, though the store has room.
 
-**The aim of 25,000 with p99 under 250 ms is missed.** With a ramp of 90 s the store was overloaded too, at 23,200 a second, and it did not recover from a leader's death within 30 s. Nothing acknowledged was lost.
-The applying thread is the bottleneck. In overload a member made 4.8 reads for each put, where 2.3 are needed, so about half of its lookups served repeats.
+With a ramp of 90 s the store was overloaded too, at 23,200 a second, and it did not recover from a leader's death within 30 s. Nothing acknowledged was lost.
+The applying thread was the bottleneck. In overload a member made 4.8 reads for each put, where 2.3 are needed, so about half of its lookups served repeats.
 
-What to try next, on a quiet machine:
+A lane of their own for relayed saves, with only the room that a batch has left, brought that to 3.1 reads, but did not end the overload. We concluded that a million homes need [two stores](store-sharding.md). That was a wrong guess.
 
-- Give relayed saves a lane of their own, which gets only the room that a batch has left. Each makes two nodes' guesses stale. It was built, and reads fell to 3.1 for each put.
-  Run back to back, it made 23,100 saves a second against 23,900, with a p99 of 11 s against 17. That does not end the overload, so it was left out. `bench/store/relayed-lane.patch` has it.
-  With it, Friday's 7,000 a second took 1.3 cores, with a p99 of 138 ms, and the leader's death held saves for 1.0 s at most.
-- Answer a repeat that arrives while its save is in flight from that save's own answer.
-- Test the marks of forgetting once for each batch, and not for each key. That and a shorter failure branch are about an eighth of applying, by the profile.
-- Those may give a third more. Draining the backlog of a leader's death needs about twice the rate, so a million homes probably need [two stores](store-sharding.md).
+## A repeat shares the first one's answer
+
+A repeat that came while its save was in flight went into the next batch, and cost two lookups on each member to learn that there was nothing to do. The slower the store, the more of those there were.
+`PendingSaves` now gives it the first one's answer. It went in with the lane for relayed saves, and was not run without that.
+
+These are at 25,000 saves a second, on 16 cores of their own, while the other 16 compiled or tested on the same disk. Each row is one run. Cells give the median, p99 and longest wait in ms. Nothing acknowledged was lost in the first three; the last was cut off before its count.
+
+| | At rest | After a compaction | After the leader's death | Cores |
+|---|---|---|---|---|
+| Before | 1,687; 3,443; 7,309 | | 2,439; 7,669; 15,450 | 5.8 |
+| After, 15 s at rest | 111; 209; 753 | 120; 707; 1,057 | 139; 1,168; 1,605 | 4.4 |
+| After, 60 s at rest, on a busier machine | 119; 260; 425 | 253; 1,489; 1,945 | 130; 1,003; 2,453 | 5.3 |
+| The same with steps of 1,000, on a still busier one | 142; 1,239; 2,591 | 168; 1,932; 2,749 | 284; 1,764; 2,115 | 5.5 |
+
+The applying thread went from 0.86 of a core to 0.53. The store now works off the backlog of a ramp, a compaction or an election, on 8 cores too.
+
+**The aim of a p99 under 250 ms through a leader's death is still missed.** Over the third row's two minutes it is 1.3 s. An election alone holds a second's saves, and a compaction of two million old values kept waits near 1.5 s for 20 s.
+The benchmark is also kinder than a real night: it has no reports, which add a third to the keys that are written, and no cold keys for a compaction to walk. So for that aim, two stores are still the next step.
+
+| Also tried | Outcome |
+|---|---|
+| No test of the marks of forgetting, a failure branch of one read, `GOGC=300` and commits of 10,000 puts, all at once, as a bound on what they could give | 4.26 cores against 4.36, and no better p99. We had expected an eighth of applying. A cold lookup in the index is the cost, and the put needs that anyway. None is kept |
+| Steps of compaction of 2,000 keys, and not 20,000. etcd applies nothing during a step, and rests 10 ms after it | Kept. At 7,000 saves a second with 800,000 old values, the longest save took 216 ms, against 514. The three stores of this and the next row overlapped on 8 cores, which favored the later ones |
+| Steps of 1,000 | 160 ms there, but no better at 25,000, and a slow disk would not keep up |
+
+The shorter steps had a trap. The period was four times a compaction's length, and erasing now takes a fifth to a third of the period in a busy store. Each period could so be longer than the last, for ever.
+It now follows only the walk of the index, which does not grow with it. This is from arithmetic; no run was long enough to show it.
 
 ## The save of 3.1 s
 
 We took it for the cut of the leader, and planned to tell a dead member from a slow one by HTTP/2's ping. The history says otherwise: the cut held saves for 1.7 s at most.
 The slowest two came at 615 s, with no fault in the store, in the worst of three slow spells that lay 125 s apart, as compactions do. For 3 s the median save took 0.5 s.
-A box loses 1% of its messages, and its fifth repeat comes at 3 s. Its third and fourth go to peers, which drop them when they are behind. So the cure is a store that does not fall behind. friday-thin has not been run with these changes.
+A box loses 1% of its messages, and its fifth repeat comes at 3 s. Its third and fourth go to peers, which drop them when they are behind. So the cure is a store that does not fall behind.
 
-Smaller steps of compaction were tried at 11,000 saves a second, with 360,000 old values. The longest save took 241 ms with steps of 20,000, as before, 269 ms with 4,000 and 342 ms with 1,500. So those are unchanged.
+Smaller steps of compaction were tried at 11,000 saves a second, with 360,000 old values. The longest save took 241 ms with steps of 20,000, as before, 269 ms with 4,000 and 342 ms with 1,500. So we left them, wrongly: a real period leaves two to eight times as many old values.
 
 ## A stop of every process
 

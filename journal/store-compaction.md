@@ -17,6 +17,7 @@ We think that each put waits for the lock that the walk keeps taking. So back-to
 
 A longer fixed period would suit 25 million and fail at some larger size, and would make a small store keep five times the old values. Instead the leader's guard orders each
 compaction itself: never before the last has ended, and at most a quarter of the time. The queue cannot grow, whatever the size or the machine.
+(The batches and the pacing were [changed later](store-at-a-million-homes.md#a-repeat-shares-the-first-ones-answer).)
 
 ## Fewer keys
 
