@@ -8,7 +8,7 @@ Session& SessionTable::add(const auth::Caller& caller, std::uint64_t id, TitleId
   const ScreenId screen = caller.claim.screen_id();
   const std::size_t lane = doorways_.lane_of(screen.first);
   const ViewerId viewer = number_on(lane);
-  Session& session = sessions_[viewer];
+  Session& session = *(sessions_[viewer] = std::make_unique<Session>());
   ensure(by_screen_.emplace(screen, &session).second, "a screen has one session");
   session.viewer = viewer;
   session.id = id;
@@ -64,19 +64,19 @@ Session* SessionTable::find(ViewerId viewer) {
 
 const Session* SessionTable::find(ViewerId viewer) const {
   const auto found = sessions_.find(viewer);
-  return found == sessions_.end() ? nullptr : &found->second;
+  return found == sessions_.end() ? nullptr : found->second.get();
 }
 
 const Session* SessionTable::draw(Random& random) const {
   if (sessions_.empty()) return nullptr;
   const std::uint32_t first = raw(sessions_.begin()->first);
   const std::uint64_t span = raw(sessions_.rbegin()->first) - first;
-  return &sessions_.lower_bound(static_cast<ViewerId>(first + random.below(span + 1)))->second;
+  return sessions_.lower_bound(static_cast<ViewerId>(first + random.below(span + 1)))->second.get();
 }
 
 std::map<TitleId, std::size_t> SessionTable::count_by_title() const {
   std::map<TitleId, std::size_t> counts;
-  for (const auto& [viewer, session] : sessions_) ++counts[session.title];
+  for (const Session& session : all()) ++counts[session.title];
   return counts;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -25,13 +26,15 @@ class SessionTable {
   Session* find(ScreenId screen) const;
   Session* find(ViewerId viewer);
   const Session* find(ViewerId viewer) const;
-  Session& at(ViewerId viewer) { return sessions_.at(viewer); }
+  Session& at(ViewerId viewer) { return *sessions_.at(viewer); }
   std::vector<const Session*> all_of(SubscriberId subscriber) const;
   // Any one, or null if there is none.
   const Session* draw(Random& random) const;
 
-  auto all() { return std::views::values(sessions_); }
-  auto all() const { return std::views::values(sessions_); }
+  auto all() const {
+    return sessions_ |
+           std::views::transform([](const auto& entry) -> Session& { return *entry.second; });
+  }
   std::size_t size() const { return sessions_.size(); }
   std::map<TitleId, std::size_t> count_by_title() const;
   std::vector<ScreenId> screens() const;
@@ -40,7 +43,7 @@ class SessionTable {
   ViewerId number_on(std::size_t lane);
 
   Doorways& doorways_;
-  std::map<ViewerId, Session> sessions_;
+  absl::btree_map<ViewerId, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<ScreenId, Session*> by_screen_;
   std::uint32_t viewers_numbered_ = 0;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -56,7 +57,7 @@ class Upstream final : public transport::Links::Listener {
     Seconds agreed_offset = 0;
     std::map<FeedId, Feed> feeds;
     std::map<std::pair<TitleId, StreamId>, wire::link::Message> news;
-    std::map<std::pair<TitleId, ViewerId>, sharing::Position> positions;
+    absl::btree_map<std::pair<TitleId, ViewerId>, sharing::Position> positions;
     std::map<Address, int> joins;
     std::deque<std::pair<Time, Address>> leaves;  // that it has ordered, and when
     Time reviewed_at = Time::min();

@@ -23,6 +23,8 @@ constexpr std::size_t kMostMergeTimes = 100'000;
 constexpr int kRestsPerPass = 8;
 constexpr std::size_t kPiecesPerViewer = 60;
 constexpr std::size_t kPiecesPerPin = 5;
+// A crowd does not fit the cache, so a walk over it fetches so many viewers ahead.
+constexpr std::size_t kFetchedAhead = 4;
 
 // The planner has weighed a follower's cost. These only bound what stale advice can do.
 constexpr int kFurthestOfReach = 2;
@@ -96,6 +98,15 @@ bool sits_behind(const Viewer& viewer, const Viewer& ahead) {
          std::ranges::equal(viewer.route, ahead.route, {}, &Ride::stream, &Ride::stream);
 }
 
+// The keys are copied out, so that each viewer is read once.
+void sort_foremost_first(std::vector<Viewer*>& viewers) {
+  std::vector<std::tuple<Seconds, ViewerId, Viewer*>> keyed;
+  keyed.reserve(viewers.size());
+  for (Viewer* viewer : viewers) keyed.emplace_back(viewer->picture.offset(), viewer->id, viewer);
+  std::ranges::sort(keyed, std::greater{});
+  std::ranges::copy(std::views::elements<2>(keyed), viewers.begin());
+}
+
 // A title is regrouped too seldom to be in the cache, and most are small enough to fetch at once.
 void prefetch_parts(const Film& film) {
   constexpr std::size_t kMostOfEach = 32;
@@ -129,6 +140,10 @@ struct Regrouper::Pass {
   bool waits_until(Time time) {
     if (now < time) next = std::min(next, time);
     return now < time;
+  }
+  void prefetch_beyond(const Passenger& passenger) const {
+    const auto ahead = static_cast<std::size_t>(&passenger - passengers.data()) + kFetchedAhead;
+    if (ahead < passengers.size()) prefetch(passengers[ahead].viewer, sizeof(Viewer));
   }
   void pin(const Draw& draw, Phase leaves, const BlockSet& blocks) {
     for (const BlockRange run : blocks) pins.push_back({draw.source, leaves, run});
@@ -218,10 +233,8 @@ Time Regrouper::regroup(Film& film, Time now) {
 
 void Regrouper::supply_players(Pass& pass) {
   Film& film = pass.film;
-  std::ranges::sort(film.viewers, std::greater{},
-                    [](const Viewer* viewer) { return std::pair{viewer->picture, viewer->id}; });
+  sort_foremost_first(film.viewers);
   pass.passengers.reserve(film.viewers.size());
-  constexpr std::size_t kFetchedAhead = 4;
   for (std::size_t at = 0; at < film.viewers.size(); ++at) {
     if (at + kFetchedAhead < film.viewers.size()) {
       prefetch(film.viewers[at + kFetchedAhead], sizeof(Viewer));
@@ -306,6 +319,7 @@ bool Regrouper::route(Pass& pass) {
   Timetable timetable;
   for (std::size_t at = 0; at < pass.passengers.size(); ++at) {
     Passenger& passenger = pass.passengers[at];
+    pass.prefetch_beyond(passenger);
     passenger.companion = passenger.companion && passenger.can_ride(pass.passengers[at - 1].route);
     if (passenger.companion) {
       passenger.route = pass.passengers[at - 1].route;
@@ -323,6 +337,7 @@ bool Regrouper::route(Pass& pass) {
   plant_.book(pass.film, timetable, pass.now);
   if (!budget.admits(Priority::kControl, before) || budget.is_overdrawn()) return false;
   for (Passenger& passenger : pass.passengers) {
+    pass.prefetch_beyond(passenger);
     plant_.board(*passenger.viewer, passenger.route, pass.now);
   }
   return true;
@@ -392,6 +407,7 @@ void Regrouper::hold(Pass& pass) {
   film.longest_hold = 0;
   std::int64_t last_second = 0;
   for (const Passenger& passenger : pass.passengers) {
+    pass.prefetch_beyond(passenger);
     const Phase picture = passenger.viewer->picture;
     const auto second = static_cast<std::int64_t>(std::floor(picture.offset()));
     const bool first =
