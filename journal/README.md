@@ -79,6 +79,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A neighborhood on three cores](a-neighborhood-on-three-cores.md)
 - [Paying for pacing](paying-for-pacing.md)
 - [Lanes: who paces and sends](lanes.md)
+- [A head for 20,000 viewers](a-head-for-twenty-thousand.md)
 - [Where a server's time goes, and the socket path again](where-a-servers-time-goes.md)
 - [Servers read films past the page cache](reading-films-from-disk.md)
 - [Sealing: one cipher call a block, or one a packet](sealing-a-block.md)

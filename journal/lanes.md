@@ -78,9 +78,9 @@ Excusing a trial that added less than was lost gave 7 of 64, which is no cure, s
 One run of `hub-of-two` on 24 cores admitted about 3,000 of 8,750. Jobs of idle priority shared those cores, and every thread waited for about a fifth of the time, whatever its load: the head ran for 0.37 and waited for 0.19.
 Strain counts waiting, so the door shut. On cores of its own the head had waited for 0.01. The 1,570 guests moved within 0.67 s with no stall, and one scan waited for 5.7 s, which broke `refusal`.
 
-## What is left
+## What was left
 
-Of the head's 100 µs for each viewer-second:
+[A head for 20,000 viewers](a-head-for-twenty-thousand.md) took this up. Of the head's 100 µs for each viewer-second:
 
 | Cause | µs | Next step |
 |---|---|---|
