@@ -61,7 +61,7 @@ Once each, beside other work on the machine's other cores.
 ## Still open
 
 - **Servers book no processor time.** The old door kept them safe by accident. With it open, seed 26 of the overload swarm left three servers saturated for good, until a late node stopped restarting film that it had queued. Seed 28 of that scenario still did so.
-- **The few guests who resume late** had moved with a waiting control, and their pictures then starved. By our reading, a starved box's renewal queues as a control, behind all that wait for time. It should go ahead, as a still picture does, but a box that lies could then use the room for a failure.
+- **Controls that waited through a failure** can make the survivors late again as they are served, on about one seed in six. The guests who resumed late had [another cause](failing-over-as-a-crowd.md#guests-who-backed-off), which is cured.
 - **A lull still lets a crowd in.** On one shared core, 593 viewers became 756 within five seconds.
 
 ## A saturated server that did not know it
@@ -89,3 +89,24 @@ Each row is the mean of three seconds, by `bench/timeline`. The whole cluster to
 
 The account books what a node sends, and its sessions. But the first things to give were on the way in: the socket buffers overflowed and the synch buffer evicted film that was still needed, and then the feeds doubled.
 Neither intake nor the buffer is booked for a guest. That was a reading of the counters, and half of it was wrong: [the cause was the buffer](room-in-the-buffer-for-a-failure.md), and intake had time to spare.
+
+## The door was in fact a little timid
+
+With the buffer booked, and the door held open, the survivor's head ran for 0.55 with 8,750 viewers. The account wants 18,900 streams of work for that pair. The meter said 14,400 at the end of the ramp,
+17,600 before the kill, and 22,000 after it (run, on 24 cores). Work gets dearer as a shared machine fills, so the line through the half-way point found no overhead, where there was about 0.15.
+
+| Tried, in the commit "Let a pair fill the processor time that it really has" | Gain, by arithmetic on that trace |
+|---|---|
+| Take the overhead also from a line between an eighth and a half of the present work | 14,400 becomes 17,300 |
+| Book no time for a guest's first lease of repair, which is only a bound | 18,900 becomes 18,300 |
+
+With both, three slow simulated nodes had gaps ten seconds after a kill on the test's own seed, under two orders of sends, and had none without them. We did not find which was to blame.
+The head then became cheaper, so the next commit takes both out.
+
+## A landing is no measure
+
+In a run of hub-of-two-storm beside other work, 3,000 controls queued for up to 7 s after the landing, while the head ran for 0.6 to 0.75. By our reading the meter had taken the landing's strain for lasting load, and a peak fades over 5 s.
+It now leaves out a rush, as it leaves out the times when the node is late. That was not run apart.
+
+The same run showed a pair overloaded from outside for 20 s, which then recovered by itself. It also showed a price of testing on one machine: the node that came back took 14 s and over 100 s of processor time
+to touch its 24 GiB, and meanwhile the survivor lost film on its way in.

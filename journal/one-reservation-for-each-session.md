@@ -27,7 +27,11 @@ The cures were measured together. The last three each turned the one test that n
 The whole of million-homes then met all its targets: 249,444 viewers, nobody refused, 44,057 server streams (planned, before the rule below on leaving a crowd).
 Friday night was not planned again. Paused viewers now count in the test for drifting apart, less an estimate of their part, and by our arithmetic Friday passes that test by only 2%.
 
-Of the swarm's evenings 940001 to 940300, 295 pass, and none gives a wrong answer. 940139, 940149, 940232 and 940258 fail on 8da2fa5c too, and 940193 does not. They were not traced.
+Of the swarm's evenings 940001 to 940300, 295 pass, and none gives a wrong answer. 940139, 940149, 940232 and 940258 fail on 8da2fa5c too, and 940193 does not. They were not traced then.
+They have little in common. 940139 is a full lone node with 9% loss and a second of buffer for each viewer. 940149 has a seek that waits beside a lossy server. 940193 and 940232 have a link that narrows by a quarter.
+In 940258 every box reboots, and then every node. With the buffer booked for a failure, 940149 and 940232 pass, which we take for chance.
+Evening 880027 turns with each change of the order of sends. In it two full nodes spend a fifth of what they send on repair, for lines that lose 9%, where at most 13.5% of each viewer's rate is leased.
+Its scenario failed on 8 seeds of 32 before that booking, and on 5 after.
 
 ## The shape
 

@@ -60,7 +60,8 @@ void Gauges::note_strain(Time now, double strain) {
       {.work = capacity::work_of(sessions_.size(), lasting_of(figures), figures.starting_streams),
        .viewers = sessions_.size(),
        .away = figures.away_streams,
-       .late = cpu_.is_late()});
+       .late = cpu_.is_late(),
+       .rushed = figures.rushed});
 }
 
 bool Gauges::is_overloaded() const { return pace_ == Pace::kBusy && short_for_ >= kHiccup; }

@@ -49,7 +49,8 @@ void ProcessorMeter::note(Time now, double strain, const Load& load) {
   blend(strain_, load.late && strain > kIdle / 2 ? 1 : std::min(strain, 1.0), elapsed, kBriefly);
   spent_ = is_strained() && load.viewers >= kFewest;
   // A late node is doing the work of an earlier time, so its strain says nothing of the present's.
-  if (load.late) return;
+  // Nor does a rush's, which takes all the time that was kept for it and then is over.
+  if (load.late || load.rushed) return;
   follow_peak({load.work, std::min(strain, 1.0)}, elapsed);
   // A node that is idle because its viewers have yet to come back has proved nothing.
   if (now < recalled_until_ || load.away > load.work) return;

@@ -20,6 +20,7 @@ class ProcessorMeter {
     std::size_t viewers = 0;
     Rate away;  // the work that its own viewers will bring when they are back
     bool late = false;
+    bool rushed = false;  // as when a peer's viewers land
   };
 
   // About ten times a second. `strain`: the share of the time since the last call for which the

@@ -59,6 +59,15 @@ TEST_F(Processors, AreNotMisjudgedAfterAHiccup) {
   EXPECT_NEAR(capacity(), 6000, 100);
 }
 
+TEST_F(Processors, AreNotMisjudgedAfterAPeersViewersHaveLanded) {
+  ramp(3000, 0.1, 9000);
+  ProcessorMeter::Load landing = load_of(6000);
+  landing.rushed = true;
+  bear(1, landing, 2s);
+  bear(0.667, load_of(6000), 1s);
+  EXPECT_NEAR(capacity(), 9000, 500);
+}
+
 TEST_F(Processors, CanDoLessWithinSecondsOfOtherWorkTakingThem) {
   ramp(3000, 0.1, 9000);
   bear(0.8, load_of(3000), 3s);

@@ -255,6 +255,7 @@ AccessFigures AccessPolicy::figures(Time now) const {
   const Rate unleased = budget.streams() - budget.reserved() - budget.starting();
   return {.viewers = state_->viewers_.size(),
           .waiting_controls = state_->requests_.waiting(),
+          .rushed = state_->work_.is_rushed(now),
           .reserved_streams = budget.reserved() + budget.starting(),
           .starting_streams = budget.starting(),
           .away_streams = state_->plant_.away(),

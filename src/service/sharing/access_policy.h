@@ -106,6 +106,7 @@ struct FeedView {
 struct AccessFigures {
   std::size_t viewers = 0;
   std::size_t waiting_controls = 0;
+  bool rushed = false;  // by far more requests than a storm of controls brings
   Rate reserved_streams;
   Rate starting_streams;    // of those
   Rate away_streams;        // that its own viewers will take when they are back
