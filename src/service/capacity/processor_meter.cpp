@@ -73,24 +73,14 @@ void ProcessorMeter::follow_peak(Point sample, Seconds elapsed) {
   if (peak_.work > kStepBetweenPoints * last) earlier_.push_back(peak_);
 }
 
-// Work gets dearer as a machine's cores fill, which hides the overhead near the present. Waking up
-// gets no cheaper then, so what it took at a light load stands.
+// Where the line through the present and a point of half its work would meet no work at all.
 double ProcessorMeter::overhead() const {
-  const Point* half = point_up_to(peak_.work / 2);
-  if (half == nullptr) return 0;
-  const auto at_no_work = [](const Point& low, const Point& high) {
-    return high.strain - (high.strain - low.strain) * (high.work / (high.work - low.work));
-  };
-  double found = at_no_work(*half, peak_);
-  if (const Point* light = point_up_to(half->work / 4)) {
-    found = std::max(found, at_no_work(*light, *half));
-  }
-  return std::clamp(found, 0.0, std::min(kMostOverhead, (1 - kLeastShareForWork) * peak_.strain));
-}
-
-const ProcessorMeter::Point* ProcessorMeter::point_up_to(Rate work) const {
-  const auto beyond = std::ranges::upper_bound(earlier_, work, {}, &Point::work);
-  return beyond == earlier_.begin() ? nullptr : &*std::prev(beyond);
+  const auto beyond = std::ranges::upper_bound(earlier_, peak_.work / 2, {}, &Point::work);
+  if (beyond == earlier_.begin()) return 0;
+  const Point& half = *std::prev(beyond);
+  const double for_work = (peak_.strain - half.strain) * (peak_.work / (peak_.work - half.work));
+  const double most = std::min(kMostOverhead, (1 - kLeastShareForWork) * peak_.strain);
+  return std::clamp(peak_.strain - for_work, 0.0, most);
 }
 
 void ProcessorMeter::recall(Time now, Rate capacity) {

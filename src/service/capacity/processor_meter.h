@@ -12,7 +12,7 @@ namespace kvod::capacity {
 // How much work an access node's processors can do, from the time that its counted work takes.
 //
 // Part of a thread's time goes on waking up, and does not grow with the work. The meter finds that
-// overhead by comparing the present with times when the node had less to do.
+// overhead by comparing the present with the time when the node had half as much to do.
 class ProcessorMeter {
  public:
   struct Load {
@@ -45,7 +45,6 @@ class ProcessorMeter {
 
   void follow_peak(Point sample, Seconds elapsed);
   double overhead() const;
-  const Point* point_up_to(Rate work) const;  // the earlier one with the most work; null if none
 
   Time noted_at_;
   Time recalled_until_;

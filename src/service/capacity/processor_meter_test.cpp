@@ -48,14 +48,6 @@ TEST_F(Processors, AreMeasuredFromAThirdOfTheirCapacityWhateverWakingUpCosts) {
   }
 }
 
-TEST_F(Processors, KeepTheOverheadOfALightLoadWhenWorkGetsDearer) {
-  for (int step = 1; step <= 400; ++step) {
-    const double work = 15.0 * step;
-    bear(0.1 + (work + std::max(0.0, work - 3000)) / 30'000, load_of(work), 100ms);
-  }
-  EXPECT_NEAR(capacity(), 6000 * (0.95 - 0.1) / (0.4 - 0.1), 700);
-}
-
 TEST_F(Processors, AreNotMisjudgedAfterAHiccup) {
   ramp(3000, 0.1, 6000);
   bear(0.525, load_of(3000));

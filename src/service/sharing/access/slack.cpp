@@ -1,7 +1,6 @@
 #include "service/sharing/access/slack.h"
 
 #include "base/core/error.h"
-#include "service/capacity/repair_share.h"
 
 namespace kvod::sharing {
 namespace {
@@ -64,11 +63,9 @@ Shares shares_of(const NodeReport& report, double sharing, bool for_newcomer) {
     pool = node.pool;
     processors *= 1 - kTimeForControls;
   }
-  // A guest's first lease for repair is only a bound, and takes no time.
-  const Rate streams_elsewhere = std::max(used, exposure / (1 + capacity::kMostRepairShare));
   const Rate paused_elsewhere = (1 + kLostSharing) * node.paused;
   return {.link = {node.capacity, used + pool, exposure},
-          .time = {processors, sessions + used, (1 + kLanding) * sessions + streams_elsewhere},
+          .time = {processors, sessions + used, (1 + kLanding) * sessions + exposure},
           .unshared = exposure - paused_elsewhere + pool};
 }
 
