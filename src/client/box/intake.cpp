@@ -1,5 +1,7 @@
 #include "client/box/intake.h"
 
+#include "base/core/bytes.h"
+
 namespace kvod::box {
 namespace {
 
@@ -38,8 +40,12 @@ wire::Hole& add_hole(wire::Fetch& fetch, Piece piece) {
 
 }  // namespace
 
-Intake::Intake(const Title& title, ClientBuffer& buffer, bool keeps_payloads)
-    : title_(title), buffer_(buffer), reassembler_({.keeps_payloads = keeps_payloads}, *this) {}
+Intake::Intake(const Title& title, ClientBuffer& buffer, bool keeps_payloads,
+               std::uint32_t line_kbps)
+    : title_(title),
+      buffer_(buffer),
+      line_kbps_(line_kbps),
+      reassembler_({.keeps_payloads = keeps_payloads}, *this) {}
 
 void Intake::expect(const Outlook& outlook, Needs needs) {
   outlook_ = outlook;
@@ -51,7 +57,9 @@ void Intake::expect(const Outlook& outlook, Needs needs) {
 }
 
 void Intake::restart(Time now) {
-  progress_ = fed_until_ = now;
+  progress_ = now;
+  // The first block may wait on the line behind one of the old picture.
+  fed_until_ = now + block_on_line_;
   count_afresh();
   missing_.clear();
   suspects_.clear();
@@ -90,6 +98,10 @@ void Intake::assembled(Time now, wire::BlockRef block) {
     fetched_in_a_row_ = fetched ? fetched_in_a_row_ + 1 : 0;
   }
   if (piece.track == wire::Track::kPlay) suspect_holes_before(now, piece.index);
+  if (piece.track == wire::Track::kPlay && line_kbps_ > 0) {
+    block_on_line_ =
+        to_duration(static_cast<double>(block->shape().bytes) / bytes_per_s(line_kbps_));
+  }
   assembled_ = std::move(block);
 }
 
@@ -192,9 +204,11 @@ Time Intake::short_since() const {
   return lacking_since_ == kNever ? kNever : std::max(fed_until_, lacking_since_ - kShortAlready);
 }
 
+// No peer could save the time that a block takes on the line, and two nodes would overrun a slow
+// one.
 Time Intake::starves_at() const {
   if (lacking_since_ == kNever) return kNever;
-  return short_since() + to_duration(title_.timeline.block_length()) + kStarvation;
+  return short_since() + to_duration(title_.timeline.block_length()) + block_on_line_ + kStarvation;
 }
 
 bool Intake::needed(Piece piece) const {

@@ -17,7 +17,7 @@ class Intake final : private transport::Reassembler::Owner {
   static constexpr Duration kHorizon = std::chrono::milliseconds(1800);
 
   // Unless it `keeps_payloads`, its blocks are hollow.
-  Intake(const Title& title, ClientBuffer& buffer, bool keeps_payloads);
+  Intake(const Title& title, ClientBuffer& buffer, bool keeps_payloads, std::uint32_t line_kbps);
 
   // The block that these packets have made whole, if any.
   wire::BlockRef receive(Time now, Address from, const wire::Packets& packets) {
@@ -75,6 +75,8 @@ class Intake final : private transport::Reassembler::Owner {
 
   const Title& title_;
   ClientBuffer& buffer_;
+  std::uint32_t line_kbps_;   // 0 if it is not known
+  Duration block_on_line_{};  // the time that the last block of play took of that
   transport::Reassembler reassembler_;
   wire::BlockRef assembled_;
 

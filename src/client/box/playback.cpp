@@ -51,7 +51,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       title_(std::move(setup.title)),
       node_(hub.nodes().front()),
       buffer_(title_.timeline, memory_for(title_, options)),
-      intake_(title_, buffer_, options.opens_blocks),
+      intake_(title_, buffer_, options.opens_blocks, options.line_kbps),
       playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
       keeper_(title_.timeline, options.owner_names_place, setup.opening),
       saver_({now, setup.began_ms, options.time_asleep}, id_, setup.began_ms, title_.id,
