@@ -38,13 +38,17 @@ Simulated: 60 viewers and 271 controls on one seed, with ordinary blocks and wit
 We had guessed that 1.25 would do, since it carries the film and its repair. The stalls were of the *old* picture, which ran dry while the new one came.
 The one that is left came of a second jump 0.5 s after the first had landed.
 
-## Two more finds
+## More finds
 
 - A line of 4 streams had 7 to 9 short stalls after starts, and one of 3 had none. Its start counted as brisk, so the box began on a forecast, and then joined two groups. Any line under the usual now waits for a cushion.
 - A box that hears no multicast says so after 450 ms, and its node then started it afresh. On a slow line that threw away a lead that was still on its way: 174 flights to the peer, and 11,157 overruns.
   The restart now waits for the lead: 124 overruns, and no stall.
+- The first `run` of seed 3 had 237 overruns, where 100 are allowed. Two boxes had taken their lines' own slowness for a starved node, and tried its peer. A box now allows for a block's time on its line.
+- That was only half of it, as seed 4 then showed. After a skip of 3 s a box still asks for the rest of a block that it has passed. A start's film goes before such an ask, which in turn hid every later ask, so the new film had no repair until the start was over.
+  Such asks now go last. In `HasItsNewFilmRepairedAfterASkipJustPastItsLead` the longest control fell from 2.8 s, with 17 stalls, to under 1.2 s.
 
 ## Left
 
 - While a box tries a peer, two nodes send to its line, and the first does not know. We take that to be what overruns are left, since they come in bursts at one or two boxes. With a node killed and leaves of 2 s there were 229, and no stall.
+- The same asks can hold up repair on a usual line whose start is slow because its node is full. The cure should serve there too, but was not tried.
 - A node takes the line from a session's first `Want`, so a modem that retrains is followed only at the next opening or move.

@@ -45,6 +45,18 @@ INSTANTIATE_TEST_SUITE_P(Of, NarrowLines,
                          testing::Values("line_streams=1.5", "line_streams=2", "line_streams=2.7",
                                          "line_streams=4", "queue_kb=8", "queue_kb=24"));
 
+// The box goes on asking for the rest of the block that was on its way.
+TEST(SlowLine, HasItsNewFilmRepairedAfterASkipJustPastItsLead) {
+  const Scratch scratch;
+  const Report report =
+      simulate(parse_scenario(kNeighbors,
+                              {"network.plant.line_streams=2", "audience.0.controls_per_hour=400",
+                               "audience.0.controls=[{ kind = 'skip', by_s = [3, 4] }]"}),
+               scratch.path());
+  EXPECT_GT(report.tally.control_ms.count, 50);
+  EXPECT_LT(report.tally.control_ms.max, 1200) << "three large blocks take 1,050 ms of the line";
+}
+
 TEST(SlowLine, IsToldBothNumbersOfATitleThatCannotFit) {
   const Scratch scratch;
   const Report report = simulate(parse_scenario(kNeighbors, {"network.plant.line_streams=1",

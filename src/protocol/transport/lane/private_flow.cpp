@@ -90,6 +90,11 @@ void PrivateFlow::prefetch(int step) const {
 Bid PrivateFlow::bid(Time now) {
   Bid bid;
   choose_film(now, bid);
+  // A start's film goes before asks for the place that it has left. On a slow way to the box that
+  // takes seconds, in which those asks must not hold up the repair of the start's own film.
+  const bool is_narrow =
+      receiver_.line.rate() < sharing::kUsualLine || receiver_.service_group != nullptr;
+  if (is_narrow && now < start_.until) requests_.put_last(kBeforeAll, started_at_ - kLongestBlock);
   request_ = requests_.front(now, bid.again);
   if (request_ != nullptr && film_ != nullptr && goes_before(now, bid.shown_at, *request_)) {
     request_ = nullptr;

@@ -84,6 +84,12 @@ Requests::Request* Requests::front(Time now, Time& again) {
   return nullptr;
 }
 
+void Requests::put_last(Time after, Time before) {
+  std::ranges::stable_partition(waiting_, [&](const Request& request) {
+    return request.shown_at <= after || request.shown_at >= before;
+  });
+}
+
 Trains Requests::cut(Time now, Request& request, std::size_t most) {
   Trains trains = request.shipment->cut(most);
   request.expires = now + kLifetime;

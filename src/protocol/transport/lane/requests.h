@@ -32,6 +32,8 @@ class Requests {
 
   // The first that can be sent. If none can, `again` is lowered to when one might.
   Request* front(Time now, Time& again);
+  // Moves what would have been shown in that time behind all the rest.
+  void put_last(Time after, Time before);
   // Cuts a train from what `front` has just returned.
   Trains cut(Time now, Request& request, std::size_t most);
 
