@@ -54,17 +54,17 @@ An ask for a group's block still goes by the head, which knows the group's lane.
 
 ## Where it stands
 
-At 6 Mbit/s on 24 cores, before the buffer was booked for guests. A whole run of the tests was on the machine during both. The other figures are in [the manual](../docs/performance.md#the-largest-node).
+At 6 Mbit/s on 24 cores, big-node before the buffer was booked for guests and beside a whole run of the tests, and largest-node at 1d68ca84. The other figures are in [the manual](../docs/performance.md#the-largest-node).
 
 | Scenario | Head | Lanes | Readers | Head, for each viewer-second |
 |---|---|---|---|---|
 | big-node | 0.50 cores | 3.30 | 0.97 | 50 µs |
-| largest-node, steady | 0.57 | 3.59 | 1.02 | 28 µs |
-| largest-node, storm | 0.77 | 5.0 | 1.0 | 38 µs |
+| largest-node, steady | 0.56 | 3.34 | 0.94 | 28 µs |
+| largest-node, storm | 0.75 | 4.57 | 0.94 | 38 µs |
 
 ## What is left
 
-- **The storm at full rate.** The node was busy throughout, and held controls back. The run took 19.7 of its 24 cores on average, and the boxes' hosts ran 12 to 56 ms late, so threads probably waited for cores.
+- **The storm at full rate.** The node was busy throughout, and held controls back: up to 2,200 waited. Their p99 was 8.4 s in the run with 749 stalls, and 18.4 s in the last, which had 187. The first took 19.7 of its 24 cores on average, and the boxes' hosts ran 12 to 56 ms late, so threads probably waited for cores.
   That is not proved. The two stalls that we looked at were at the second block after a skip. A lane that waits makes up only 3 ms of its link, and then starts go without parity. Run it on 32 cores first.
 - **Regrouping a crowd is one step.** For 10,000 viewers in a storm it took a fifth of the head, once a second, before its walks were prefetched. It should yield, or count companions without visiting them.
 - **Refusals at the end of the arrivals**, when a hiccup makes the node busy. One cause that we saw is the first touch of a huge page of the heap, which took 22 ms of a 4 s profile. Touching a reserve at the start would cure that one.
