@@ -37,7 +37,7 @@ Reading was 0.36 of the node's 1.5 cores. A third of that is threads that sleep 
 But most of the cost is not reading. With 33 titles most film goes by multicast, in trains of 8 packets, and loopback charges the node for handing each train to each box host: 0.79 cores of sending, against 0.5 for half as much film again by unicast.
 
 With the faster checksum the node carried 1,340 viewers a core, and with lanes 1,520, each once on a busy machine. nginx has 1,790 on a quiet one, and was not run beside them. So the aim is **not met**.
-We would next send longer trains to a group, and then read by io_uring.
+We next sent [longer trains to a group](fewer-trains.md).
 
 ## Why Friday's nodes took in three times what was played
 

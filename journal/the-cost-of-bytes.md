@@ -34,3 +34,39 @@ The servers' cost, which no switch touched, scales each row.
 | 15 trains to one `vmsplice` or `sendmmsg`, and counted together | | 252 | | Only the counting was taken. Trains would leave after they had been timed, and after messages that followed them |
 | Trains of 44 | | 258 | 110 | Generated blocks have 261 packets, and so would lose their seventh train. Real films would gain a sixth as much, and the queue's margin would be gone |
 | All of them, with lanes at 4 ms | 98 | 219 | 98 | |
+
+[Fewer trains](fewer-trains.md) to groups gained the most where film is shared. Four changes were too small to time by themselves: one post for each turn of a reader, counting a train's packets a word at a time,
+counting a lane's sends once in each turn, and trains of 45 on the core. The profile gives each 5 µs at most.
+
+Whole runs show less than the table does. With the naps, and with boxes' messages moved to the lanes, the node took 487 and 544, around a run of 542 without them. The servers took 345, 379 and 366.
+A fourth run, in which every process was a third dearer, took 702 and had 248 stalls. We did not trace those.
+
+## What the naps cost
+
+Two programs ran at once on the same cores, each with 600 viewers and 801 controls.
+
+| Controls, ms | Median | p99 | Beside naps of 1 ms |
+|---|---|---|---|
+| All the longer naps | 103 | 177 | 92; 153 |
+| **The same, but a lane is punctual for 0.2 s after a start** | 98 | 168 | 92; 157 |
+
+## What failed
+
+**Aligning the pool's blocks to cache lines.** In a loop, the kernel's way of copying takes 3.7 µs for a train between blocks that are aligned alike, and 3.9 to 4.6 otherwise. So e7687210 asked the best fit for aligned blocks.
+Every test passed. But an aligned block needs more room than the hole that one of its size has left. In big-node the pool spilled 11 GB onto the heap, its readers took 3.3 cores for 0.8, and viewers stalled.
+A test now has that case. Rounding the sizes so that every hole is aligned might gain 4 µs.
+
+## Not built
+
+| Idea | Our guess | Why not |
+|---|---|---|
+| Read a block's later trains into place with no peek | 9 µs | A full server interleaves its blocks, and each wrong guess costs a second copy, just when there is no time |
+| One socket for a host of simulated boxes | 30 µs | The gain would be loopback's, and no operator's |
+| Read flash by io_uring | 70 of the 160 µs that reading takes there: two sleeps a block, and a call to the drive for each | Containers often forbid it, so it would need a second way to read |
+| Keep flash's files open | 20 µs there | A removed file or drive would go on answering |
+| Index a node's streams at a server by block | 3 µs at a server | One server sent 3,850 streams with its head at 0.55 of a core |
+
+## What is left
+
+The kernel's part is 300 to 360 µs here, which is more than big-node's whole target. A line's queue sets the count of trains, and each costs about 5 µs before its first byte.
+On a network card, `MSG_ZEROCOPY` or io_uring would send many trains in one call with no copy. Loopback copies for both, so only real cards can judge them.

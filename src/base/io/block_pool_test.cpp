@@ -31,6 +31,16 @@ TEST(BlockPool, GivesBlocksItsMemoryThenTheHeapsAndJoinsWhatIsFreed) {
   EXPECT_TRUE(pooled(block_of(900'000)));
 }
 
+TEST(BlockPool, ABlockFitsTheHoleThatOneOfItsSizeHasLeft) {
+  const BlockPool pool(16 << 20, false, Duration(0));
+  std::vector<std::optional<wire::Block>> blocks(1500);
+  for (auto& block : blocks) block = block_of(10'000);
+  for (std::size_t slot = 0; slot < blocks.size(); slot += 2) blocks[slot].reset();
+  for (std::size_t slot = 0; slot < blocks.size(); slot += 2) {
+    ASSERT_TRUE(pool.holds(blocks[slot].emplace(block_of(10'000)).datagram(0).data())) << slot;
+  }
+}
+
 TEST(BlockPool, LetsAFreedBlockRestBeforeItsMemoryIsUsedAgain) {
   const BlockPool pool(1 << 20, false, std::chrono::hours(1));
   EXPECT_TRUE(pool.holds(block_of(900'000).datagrams().data()));
