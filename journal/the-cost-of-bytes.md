@@ -68,5 +68,8 @@ A test now has that case. Rounding the sizes so that every hole is aligned might
 
 ## What is left
 
+With all of this, big-node took 4.3 cores for its target of 2.8: 434 µs, of which 298 on lanes, 86 for reading and 45 on the head. That was one run on 16 cores, with a tenth of the boxes checking every byte.
+An earlier one on 24 cores, without the long trains and with every byte checked, took 4.8, and broke `isolation` 12 times in a second in which the boxes' hosts were late too.
+
 The kernel's part is 300 to 360 µs here, which is more than big-node's whole target. A line's queue sets the count of trains, and each costs about 5 µs before its first byte.
 On a network card, `MSG_ZEROCOPY` or io_uring would send many trains in one call with no copy. Loopback copies for both, so only real cards can judge them.
