@@ -33,6 +33,9 @@ In 940258 every box reboots, and then every node. With the buffer booked for a f
 Evening 880027 turns with each change of the order of sends. In it two full nodes spend a fifth of what they send on repair, for lines that lose 9%, where at most 13.5% of each viewer's rate is leased.
 Its scenario failed on 8 seeds of 32 before that booking, and on 5 after.
 
+After that booking, 199 of the fresh evenings 960001 to 960204 pass, and none gives a wrong answer. All five that fail are undersized, and all but 960074 fail on efc1d2f4 too.
+960031 and 960115 are lone nodes with 9% loss. 960059 and 960174 have a link that narrows, and in 960074 a lone node loses its multicast. So repair on full nodes, and narrow links, are the two causes most worth curing.
+
 ## The shape
 
 - A `Reservation` is a value that its viewer holds. `Reservations` takes out exactly what it put in, in whole units, and asserts that no sum goes under zero.
