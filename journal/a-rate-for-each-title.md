@@ -106,7 +106,7 @@ We expected many real-time tests to fail, since their films cost a sixteenth of 
 
 ## Left for large titles and slow lines
 
-- Lines under 8 streams, a box's own queue, and the refusal of a title that does not fit a line or a box's memory. Groups' trains and shared repair still assume the usual line.
+- Lines under 8 streams have [an entry of their own](slow-lines.md).
 - Any box is believed that says its line is faster, up to 24 streams, and its start then takes that much more of the spare. A node takes the line from a session's first `Want` only.
 - A server tells its load promptly only when under one stream is free, so a large title may be refused on a figure that is 3% off.
 - `BufferPrice`'s room for starts and its highest price, a budget's headroom and pool, and the 40 streams for a crowd to scatter are sized for titles of one stream.
