@@ -4,7 +4,7 @@
 
 friday-thin took 19.9 cores at `efc1d2f4`: access nodes 8.3, boxes 6.2, servers 2.8 and the store 2.6. The roofline is 13, and the aim 14. **The aim is missed.**
 
-All figures are run, once each. Profiles are of `bench/friday KVOD rush --part 4`, on 8 cores of a machine whose others were compiling.
+All figures are run, once each but for the ramp. Profiles are of `bench/friday KVOD rush --part 4`, on 8 cores of a machine whose others were compiling.
 Two runs then differ by a tenth, so we raced within one run where we could: a throwaway build gave the change to every other process.
 
 | Role | The kernel | The largest of the rest |
@@ -26,6 +26,20 @@ Two runs then differ by a tenth, so we raced within one run where we could: a th
 
 We had expected a fifth from the boxes' sleep, as those were about two in five of their wake-ups by our count. They were the cheap ones.
 A sleeping box learns late of beacons that its own line has lost, so only boxes whose lines lose at most 2%, and not in bursts, are let sleep.
+
+## The ramp, on 32 quiet cores
+
+`bench/friday KVOD ramp`, three times each in turn. The later commit also has lanes that read their own boxes, a cheaper head and longer naps. Every run passed, with about 60,540 viewers and no stall, gap or refusal.
+
+| | `efc1d2f4` | `3834409e` |
+|---|---|---|
+| Cores at the end | 21.88, 19.80, 20.49 | 18.90, 18.44, 18.82 |
+| Of the median run: access nodes, boxes, servers, store | 8.4, 6.5, 3.2, 2.4 | 7.6, 6.0, 3.0, 2.3 |
+| Processor seconds, in the whole run | 4,805; 4,345; 4,470 | 4,062; 4,278; 4,289 |
+| Starts at the median, in ms | 166, 166, 166 | 177, 178, 178 |
+| Controls at p99, in ms | 132, 131, 136 | 141, 139, 143 |
+
+Starts are 12 ms slower. That was not traced. Our guess is that a box's request and its answer each now wait for a lane's nap, which is 6 ms in this scenario.
 
 ## Wrong guesses
 
