@@ -21,6 +21,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Sharing decay](sharing-decay.md)
 - [Storms](storms.md)
 - [Start-over: titles that grow, and recording them](start-over.md)
+- [The recorder that hears most writes](whoever-hears-most-writes.md)
 - [An order never goes back](an-order-never-goes-back.md)
 - [What to compare the headline with](baselines.md)
 

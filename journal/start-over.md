@@ -83,6 +83,5 @@ Not built:
 - Reordering and FEC for RTP; 5.1 sound; subtitles; deinterlacing at the field rate; endless channels, for which `Extent::first` must move.
 - Following a feed whose clock drifts from the cluster's. A slow one gives a short gap whenever it has lost a second. A fast one falls behind.
 - Keeping a connection to each server. Recorders also share the film service's 16 threads with refills.
-- Lost sound alone does not make a recorder yield its turn.
 - A way on when two of a recording's three disks are lost, or when the store is rebuilt with no backup of its order. The chunks are then never made into a film.
 - `kvod drain` and `kvod doctor` have no checks of their own for recorders.

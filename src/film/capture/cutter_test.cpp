@@ -4,6 +4,11 @@
 
 #include <gmock/gmock.h>
 
+extern "C" {
+#include <libavutil/crc.h>
+}
+
+#include <boost/endian/conversion.hpp>
 #include <numbers>
 #include <numeric>
 
@@ -116,6 +121,44 @@ Feed steady_feed(int group, Ticks first = to_ticks(10)) {
                    [first](int number) { return first + to_ticks(kCadence.time_of(number)); });
 }
 
+constexpr std::size_t kPacketBytes = 188;
+
+int pid_of(ByteView packet) { return boost::endian::load_big_u16(&packet[1]) & 0x1FFF; }
+
+// `burst_of` gives the burst to which each one's sound moves, or nothing if that sound is lost.
+Feed move_sound(const Feed& feed, const std::function<std::optional<int>(int)>& burst_of) {
+  constexpr std::array<std::uint8_t, 4> kSoundBegins{0, 0, 1, 0xC0};
+  Feed moved;
+  int sound_pid = -1;
+  for (int number = 0; number < std::ssize(feed); ++number) {
+    for (std::size_t at = 0; at < feed[number].bytes.size(); at += kPacketBytes) {
+      const ByteView packet = ByteView(feed[number].bytes).subspan(at, kPacketBytes);
+      if (sound_pid < 0 && !std::ranges::search(packet, kSoundBegins).empty()) {
+        sound_pid = pid_of(packet);
+      }
+      const std::optional<int> to = pid_of(packet) == sound_pid ? burst_of(number) : number;
+      if (!to) continue;
+      while (std::ssize(moved) <= *to) moved.push_back({kCadence.time_of(std::ssize(moved))});
+      std::ranges::copy(packet, std::back_inserter(moved[*to].bytes));
+    }
+  }
+  return moved;
+}
+
+// Changes each PMT, but for its CRC, which is then made right.
+void edit_tables(Burst& burst, const std::function<void(std::span<std::uint8_t>)>& edit) {
+  for (std::size_t at = 0; at < burst.bytes.size(); at += kPacketBytes) {
+    const std::span packet = std::span(burst.bytes).subspan(at, kPacketBytes);
+    if ((packet[1] & 0x40) == 0) continue;
+    const std::span section = packet.subspan((packet[3] & 0x20) != 0 ? 6 + packet[4] : 5);
+    if (section[0] != 2) continue;
+    const std::size_t size = section[2] - 1;
+    edit(section.first(size));
+    boost::endian::store_little_u32(
+        &section[size], av_crc(av_crc_get_table(AV_CRC_32_IEEE), UINT32_MAX, section.data(), size));
+  }
+}
+
 // One recorder's view of a feed.
 class Ear {
  public:
@@ -148,6 +191,10 @@ class Ear {
       heard.push(packets_.front());
     }
     cutter.add(std::move(heard));
+  }
+
+  std::ptrdiff_t unheard(AVCodecID codec) const {
+    return std::ranges::count(packets_, codec, &FeedPacket::codec);
   }
 
   Cutter cutter;
@@ -186,8 +233,13 @@ Recording record(const std::vector<Feed>& feeds, Seconds length) {
   for (BlockIndex block = 0; block < timeline.blocks(); ++block) {
     std::vector<Layout> layouts;
     for (Ear& ear : ears) {
-      ear.hear_until(after(air_date(timeline, timeline.first_frame(block + 1)), 1));
-      layouts.push_back(ear.cutter.plan(order, block, cursor));
+      Layout& layout = layouts.emplace_back();
+      for (Date now = after(air_date(timeline, timeline.first_frame(block + 1)), 1);;
+           now = after(now, 0.1)) {
+        ear.hear_until(now);
+        layout = ear.cutter.plan(order, block, cursor);
+        if (!ear.cutter.awaits_feed(order, block, layout, now)) break;
+      }
     }
     std::size_t writer = block % ears.size();
     if (layouts[writer].cursor.flawed()) writer = (writer + 1) % ears.size();
@@ -302,6 +354,57 @@ TEST_P(AFeed, WithOneWildTimestampKeepsItsLength) {
   const Recording recording = record({feed}, kLength + 1);
   EXPECT_EQ(distinct(recording.pictures), numbers(0, kPictures));
   EXPECT_LE(frame_of(recording, kPictures - 1), kPictures + 12);
+}
+
+TEST_P(AFeed, WhoseSoundTrailsItsPicturesLosesNoneOfIt) {
+  for (const int lag : {33, 42}) {
+    const Feed feed = move_sound(steady_feed(GetParam()), [lag](int burst) { return burst + lag; });
+    const Recording recording = record({feed, feed}, kLength - 2);
+    EXPECT_EQ(recording.pictures, numbers(0, static_cast<int>(recording.pictures.size())));
+    EXPECT_LT(worst_of_sound(recording, 5, 120), kInaudible) << lag;
+  }
+}
+
+TEST_P(AFeed, LosesNoSoundThatEitherRecorderHeard) {
+  const Feed whole = steady_feed(GetParam());
+  const Feed muted = move_sound(whole, [](int burst) {
+    return burst >= 90 && burst < 126 ? std::nullopt : std::optional(burst);
+  });
+  EXPECT_LT(worst_of_sound(record({muted, whole}, kLength), 5, kPictures - 5), kInaudible);
+}
+
+TEST_P(AFeed, IsReadByTheCodecsInItsLatestTable) {
+  constexpr int kRestart = 120;
+  Feed feed = make_feed(
+      GetParam(), [](int number) { return to_ticks(10 + kCadence.time_of(number % kRestart)); });
+  const std::ptrdiff_t sounds =
+      Ear(Feed(feed.begin() + kRestart, feed.end())).unheard(AV_CODEC_ID_AAC);
+  for (Burst& burst : std::span(feed).first(kRestart)) {
+    edit_tables(burst, [](std::span<std::uint8_t> table) {
+      const std::span streams = table.subspan(12 + table[11]);
+      streams[0] = 0x24;               // HEVC
+      streams[5 + streams[4]] = 0x81;  // AC-3
+    });
+  }
+  const Ear ear(feed);
+  EXPECT_EQ(ear.unheard(AV_CODEC_ID_H264), kPictures - kRestart);
+  EXPECT_EQ(ear.unheard(AV_CODEC_ID_AAC), sounds);
+}
+
+TEST_P(AFeed, WithAnyTablesStillGivesAWholeTitle) {
+  const Feed sound = steady_feed(GetParam());
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Random random(seed);
+    Feed feed = sound;
+    for (Burst& burst : std::span(feed).subspan(80)) {
+      Burst tables = sound.front();
+      edit_tables(tables, [&](std::span<std::uint8_t> table) {
+        table[random.below(table.size())] = random.next();
+      });
+      burst.bytes.insert(burst.bytes.begin(), tables.bytes.begin(), tables.bytes.end());
+    }
+    EXPECT_EQ(frame_of(record({feed}, 5), 70), 70) << seed;
+  }
 }
 
 // `record` checks that every frame of the title is there, and decodes.

@@ -108,15 +108,28 @@ TEST(Rtp, ThePayloadLiesBetweenEveryKindOfHeaderAndThePadding) {
 }
 
 // A box at the edge needs a block 3.5 s after its end.
+constexpr Seconds kEncoding = 0.35;
+
 TEST(Turn, AWholeBlockGoesBeforeAFlawedOneAndBothInTime) {
-  constexpr Seconds kEncoding = 0.35;
   const Turn standby{};
-  const Turn writer_without_feed{.wrote_the_last = true, .is_flawed = true};
+  const Turn writer_without_feed{.wrote_the_last = true, .own = Heard::kPart};
   for (const Seconds ready_at : {0.2, Turn::kPatience, 60.0}) {
     EXPECT_LT(standby.comes_at(ready_at) + kEncoding, writer_without_feed.comes_at(ready_at));
   }
-  EXPECT_LT(Turn{.is_flawed = true}.comes_at(Turn::kPatience) + kEncoding,
-            Timeline::kTimeToStore + Timeline::kLiveLead);
+  constexpr Seconds kStalls = Timeline::kTimeToStore + Timeline::kLiveLead;
+  EXPECT_LT(Turn{.own = Heard::kPart}.comes_at(Turn::kPatience) + kEncoding, kStalls);
+  EXPECT_LT(standby.comes_at(Turn::kPatienceForSound) + kEncoding, kStalls);
+}
+
+TEST(Turn, AWriterThatHearsNothingGoesAfterAStandbyThatHearsAnythingAndInTime) {
+  for (const Heard last : {Heard::kNothing, Heard::kPart, Heard::kAll}) {
+    const Seconds slate_at = Turn{true, last, Heard::kNothing}.comes_at(Turn::kPatience);
+    EXPECT_LT(slate_at + kEncoding, Timeline::kTimeToStore + Timeline::kLiveLead);
+    for (const Heard own : {Heard::kPart, Heard::kAll}) {
+      const Turn standby{false, last, own};
+      EXPECT_LT(standby.comes_at(Turn::kPatience) + kEncoding, slate_at);
+    }
+  }
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ namespace {
 constexpr Seconds kBetweenGlances = 0.03;  // at the feed
 constexpr Seconds kBetweenLooks = 0.15;    // at the servers
 constexpr Seconds kWorthTelling = 3;
+constexpr Seconds kLongestJoin = 10;  // in which a sound feed has a key frame
 
 void rest(Seconds time, const std::stop_token& stop) {
   replication::rest_until(std::chrono::steady_clock::now() + to_duration(time), stop);
@@ -76,6 +77,8 @@ Troubles Take::troubles() const {
   if (now > after(heard, kWorthTelling) && now < date_of_ms(order_.until_ms())) {
     troubles.push_back({"feed_missing", fmt::format("it has had no picture of \"{}\" for {:.0f} s",
                                                     name, to_seconds(now - heard))});
+  } else if (order_.has_format() && !figures.is_whole) {
+    if (std::optional<Trouble> trouble = trouble_of_hearing()) troubles.push_back(*trouble);
   }
   const std::vector<std::string> absent = panel_ ? panel_->absentees() : std::vector<std::string>();
   if (figures.behind > kWorthTelling && now > after(began_, 3 * kWorthTelling)) {
@@ -87,6 +90,36 @@ Troubles Take::troubles() const {
                                     : fmt::to_string(fmt::join(absent, "; ")))});
   }
   return troubles;
+}
+
+// A recorder can stand in for its twin only while it has the whole of the blocks that are stored.
+std::optional<Trouble> Take::trouble_of_hearing() const {
+  const Timeline timeline = timeline_of(order_);
+  const std::string lack =
+      hearing_.silent_track
+          ? fmt::format("audio track {} is missing, damaged or too far behind its pictures",
+                        *hearing_.silent_track + 1)
+          : "pictures are missing, damaged or cannot be decoded";
+  if (!hearing_.whole_until && began_ > date_of_ms(order_.format().live_since_ms()) &&
+      air_date(timeline, timeline.first_frame(figures_.blocks)) < after(began_, kLongestJoin)) {
+    return Trouble{
+        "feed_incomplete",
+        fmt::format(
+            "it has only just joined \"{}\", and cannot yet stand in for the other recorder",
+            order_.name())};
+  }
+  const Seconds lacking =
+      timeline.start_of(figures_.blocks) - timeline.start_of(hearing_.whole_until.value_or(0));
+  if (lacking <= kWorthTelling) return std::nullopt;
+  return Trouble{"feed_incomplete",
+                 fmt::format("it has had no whole block of \"{}\" for {:.0f} s: {}", order_.name(),
+                             lacking, lack)};
+}
+
+void Take::note_stored(BlockIndex block, const Layout& own) {
+  const std::scoped_lock lock(mutex_);
+  if (heard_of(own.cursor) == Heard::kAll) hearing_.whole_until = block + 1;
+  hearing_.silent_track = own.silent_track;
 }
 
 void Take::run(const std::stop_token& stop) {
@@ -179,15 +212,17 @@ recording::Panel::Sighting Take::store_block(BlockIndex block, const Cursor& fro
     cutter_.add(listener_->take());
     const Layout layout = cutter_.plan(own, block, from);
     const Seconds now = since_the_end();
-    const bool lacks = layout.ran_dry || cutter_.awaits_sound(own, block, layout, site_.date());
     wait = std::clamp(-now, kBetweenGlances, kBetweenLooks);
-    if (now < 0 || (lacks && now < Turn::kPatience)) continue;
+    if (cutter_.awaits_feed(own, block, layout, site_.date())) continue;
     ready_at = ready_at.value_or(now);
 
-    const Turn turn{from.writer() == site_.recorder, from.flawed(), layout.cursor.flawed()};
+    const Turn turn{from.writer() == site_.recorder, heard_of(from), heard_of(layout.cursor)};
     // One that goes first need not look, since its proposal would find any block that is chosen.
-    if (!turn.wrote_the_last || turn.is_flawed) {
-      if (recording::Panel::Sighting seen = panel_->look(block); seen.cursor) return seen;
+    if (!turn.wrote_the_last || turn.own != Heard::kAll) {
+      if (recording::Panel::Sighting seen = panel_->look(block); seen.cursor) {
+        note_stored(block, layout);
+        return seen;
+      }
     }
     if (const Seconds left = turn.comes_at(*ready_at) - since_the_end(); left > 0) {
       wait = std::min(left, kBetweenLooks);
@@ -201,6 +236,7 @@ recording::Panel::Sighting Take::store_block(BlockIndex block, const Cursor& fro
       *chunk.mutable_cursor() = made->cursor;
     }
     if (std::optional<Cursor> chosen = panel_->propose(block, chunk)) {
+      note_stored(block, layout);
       const std::scoped_lock lock(mutex_);
       if (chosen->writer() == site_.recorder) {
         ++figures_.written;

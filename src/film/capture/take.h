@@ -31,6 +31,14 @@ class Take {
   Troubles troubles() const;
 
  private:
+  // What this recorder has heard of the blocks that have been stored, whoever wrote them.
+  struct Hearing {
+    std::optional<BlockIndex> whole_until;  // the end of the last one that it had whole
+    std::optional<int> silent_track;        // in the latest one
+  };
+
+  std::optional<Trouble> trouble_of_hearing() const;  // under the mutex
+  void note_stored(BlockIndex block, const Layout& own);
   void run(const std::stop_token& stop);
   void listen();
   void await_format(const std::stop_token& stop);
@@ -41,9 +49,10 @@ class Take {
   const Site& site_;
   Cutter cutter_;
   Date began_;
-  mutable std::mutex mutex_;  // guards the next five, which only the thread changes but the first
+  mutable std::mutex mutex_;  // guards the next six, which only the thread changes but the first
   Order order_;
   Figures figures_;
+  Hearing hearing_;
   std::string failure_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<recording::Panel> panel_;

@@ -5,6 +5,7 @@
 #include "film/capture/cut/format.h"
 #include "film/capture/cut/pictures.h"
 #include "film/capture/cut/sounds.h"
+#include "film/capture/turn.h"
 #include "film/ingest/read/language.h"
 #include "film/ingest/write/packer.h"
 
@@ -65,6 +66,7 @@ std::optional<Format> Cutter::survey(Date from, double stream_kbps) {
 }
 
 void Cutter::wind_to(const Order& order, BlockIndex block, const Cursor& from) {
+  while (std::ssize(sounds_) < order.format().audio_tracks_size()) sounds_.emplace_back();
   pictures_.drop_through(static_cast<Ticks>(from.last_pts()));
   const Timeline timeline = timeline_of(order);
   const Date on_air = air_date(timeline, timeline.first_frame(block));
@@ -85,22 +87,41 @@ Layout Cutter::plan(const Order& order, BlockIndex block, const Cursor& from) {
     for (const Picture& picture : pictures_.first(wanted)) stamps.push_back(picture.stamp);
     Layout layout = lay_out(timeline, block, from, stamps, order.format().keeps_pictures());
     if (!layout.ran_dry || stamps.size() < wanted || wanted == kMostForAFrame * frames) {
+      layout.silent_track = find_silent_track(order, block, layout);
+      if (layout.silent_track) layout.cursor.set_flawed(true);
       return layout;
     }
   }
 }
 
-bool Cutter::awaits_sound(const Order& order, BlockIndex block, const Layout& layout,
-                          Date now) const {
+std::optional<int> Cutter::find_silent_track(const Order& order, BlockIndex block,
+                                             const Layout& layout) const {
+  const Timeline timeline = timeline_of(order);
+  FrameIndex number = timeline.first_frame(block);
+  for (const Layout::Frame& frame : layout.frames) {
+    const Ticks middle = to_ticks(timeline.time_of(number++) + timeline.time_of(1) / 2);
+    if (!frame.picture || !frame.offset) continue;
+    for (int track = 0; track < order.format().audio_tracks_size(); ++track) {
+      if (!sounds_[track].has(*frame.offset + middle)) return track;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Cutter::awaits_feed(const Order& order, BlockIndex block, const Layout& layout,
+                         Date now) const {
+  const Timeline timeline = timeline_of(order);
+  const Seconds waited = to_seconds(now - air_date(timeline, timeline.first_frame(block + 1)));
+  if (waited < (layout.ran_dry ? Turn::kPatience : 0)) return true;
+  if (waited >= Turn::kPatienceForSound) return false;
   const Ticks needed = static_cast<Ticks>(layout.cursor.offset()) +
-                       to_ticks(timeline_of(order).start_of(block + 1) + kSoundLookahead);
+                       to_ticks(timeline.start_of(block + 1) + kSoundLookahead);
   return std::ranges::any_of(
       sounds_, [&](const SoundReel& sound) { return sound.lacks_until(needed, now); });
 }
 
 Cutter::Block Cutter::cut(const Order& order, BlockIndex block, const Layout& layout) {
   const ingest::Recipe recipe = recipe_of(order);
-  while (sounds_.size() < recipe.sound.size()) sounds_.emplace_back();
   std::vector<const Picture*> shown;
   shown.reserve(layout.frames.size());
   for (const Layout::Frame& frame : layout.frames) {

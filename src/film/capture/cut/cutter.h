@@ -27,12 +27,15 @@ class Cutter {
   // These need an order that has its format.
   // `from` is the cursor of the block before, and what that has recorded is dropped.
   Layout plan(const Order& order, BlockIndex block, const Cursor& from);
-  bool awaits_sound(const Order& order, BlockIndex block, const Layout& layout, Date now) const;
+  // Whether the block is still on the air, or more of it is worth waiting for.
+  bool awaits_feed(const Order& order, BlockIndex block, const Layout& layout, Date now) const;
   // Of the latest plan. What the feed cannot give is a still picture or the slate, and silence.
   Block cut(const Order& order, BlockIndex block, const Layout& layout);
 
  private:
   void wind_to(const Order& order, BlockIndex block, const Cursor& from);
+  std::optional<int> find_silent_track(const Order& order, BlockIndex block,
+                                       const Layout& layout) const;
 
   PictureReel pictures_;
   std::deque<SoundReel> sounds_;

@@ -17,6 +17,7 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
   Layout layout{.cursor = from};
   Cursor& cursor = layout.cursor;
   cursor.set_flawed(false);
+  cursor.set_blank(true);
   const Ticks step = to_ticks(timeline.time_of(1));
   std::size_t next = 0;
   for (int place = 0; place < timeline.frames_per_block; ++place) {
@@ -53,6 +54,7 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
       cursor.set_offset(*frame.offset);
     }
     frame.picture = next++;
+    cursor.set_blank(false);
     cursor.set_last_pts(picture.pts);
   }
   return layout;

@@ -25,8 +25,9 @@ struct Layout {
   };
 
   std::vector<Frame> frames;
-  Cursor cursor;         // where it leaves off
-  bool ran_dry = false;  // so pictures that have yet to come would change it
+  Cursor cursor;                    // where it leaves off
+  bool ran_dry = false;             // so pictures that have yet to come would change it
+  std::optional<int> silent_track;  // the first that lacks the sound of one of the pictures
 };
 
 // The one rule for loss, dropouts, restarts, jumps and wraps of the clock. A picture goes where its

@@ -70,6 +70,13 @@ void SoundReel::decode(const FeedPacket& packet) {
   }
 }
 
+bool SoundReel::has(Ticks time) const {
+  return std::ranges::any_of(runs_, [time](const Run& run) {
+    const double into = ticks_apart(run.time, static_cast<double>(time));
+    return into >= 0 && run.time + into <= run.end();
+  });
+}
+
 bool SoundReel::lacks_until(Ticks time, Date now) const {
   constexpr std::chrono::seconds kOffTheAir{1};
   if (!waiting_.empty() || last_arrival_ < now - kOffTheAir || runs_.empty()) return false;

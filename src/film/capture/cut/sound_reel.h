@@ -16,6 +16,7 @@ class SoundReel {
   // Keeps at hand the sound that came with pictures of about this date, and drops what is older.
   void wind_to(Date arrival);
 
+  bool has(Ticks time) const;
   // Whether more sound up to that time can be expected soon.
   bool lacks_until(Ticks time, Date now) const;
   // Overwrites [from, until) of `out`, whose sample 0 is at the feed's `time`, where it has sound.

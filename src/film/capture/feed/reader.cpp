@@ -6,13 +6,13 @@ namespace kvod::capture {
 
 // FFmpeg asks again for each packet that it gives up at the end, and must not wait each time.
 FeedReader::FeedReader(av::Source source, std::function<Date()> date)
-    : source_(
-          [this, source = std::move(source), date = std::move(date)](std::span<std::uint8_t> out) {
-            const std::size_t got = is_silent_ ? 0 : source(out);
-            is_silent_ = got == 0;
-            if (!is_silent_) heard_at_ = date();
-            return got;
-          }) {}
+    : stretches_(std::move(source), std::bind_front(&FeedReader::records, this)),
+      source_([this, date = std::move(date)](std::span<std::uint8_t> out) {
+        const std::size_t got = is_silent_ ? 0 : stretches_.read(out);
+        is_silent_ = got == 0;
+        if (!is_silent_) heard_at_ = date();
+        return got;
+      }) {}
 
 bool FeedReader::open() {
   io_ = av::read_from(source_);
@@ -30,6 +30,14 @@ bool FeedReader::open() {
 }
 
 FeedPacket FeedReader::next() {
+  for (;; format_.reset()) {
+    if (std::optional<FeedPacket> packet = next_of_stretch()) return std::move(*packet);
+    is_silent_ = false;
+    if (!stretches_.begin_next_stretch()) return {.arrival = heard_at_};
+  }
+}
+
+std::optional<FeedPacket> FeedReader::next_of_stretch() {
   while (format_ || open()) {
     av::Owned<AVPacket> coded(av_packet_alloc());
     if (av_read_frame(format_.get(), coded.get()) < 0) {
@@ -43,8 +51,16 @@ FeedPacket FeedReader::next() {
     packet.coded = std::move(coded);
     return packet;
   }
-  is_silent_ = false;
-  return {.arrival = heard_at_};
+  return std::nullopt;
+}
+
+// Until the demultiplexer is open, any PID may turn out to be recorded.
+bool FeedReader::records(int pid) const {
+  FeedPacket unused;
+  return !format_ || std::ranges::any_of(std::span(format_->streams, format_->nb_streams),
+                                         [&](const AVStream* stream) {
+                                           return stream->id == pid && label(*stream, unused);
+                                         });
 }
 
 // By its place in the programme's latest table, since an encoder that restarts may use other PIDs.

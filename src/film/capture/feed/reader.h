@@ -1,6 +1,7 @@
 #pragma once
 
 #include "film/capture/feed/clock.h"
+#include "film/capture/feed/codec_watch.h"
 #include "film/media/ts/libav.h"
 
 namespace kvod::capture {
@@ -28,8 +29,11 @@ class FeedReader {
 
  private:
   bool open();
+  std::optional<FeedPacket> next_of_stretch();
+  bool records(int pid) const;
   bool label(const AVStream& stream, FeedPacket& packet) const;
 
+  CodecWatch stretches_;
   av::Source source_;
   Date heard_at_;
   bool is_silent_ = false;
