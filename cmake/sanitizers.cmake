@@ -28,7 +28,5 @@ endfunction()
 # unit. Their files' private names must therefore differ.
 set(compiled_whole "^(check|cluster|commands|daemon|gateway|hosts|replication|report|run|store_.*|upkeep)$")
 
-if(KVOD_SANITIZE STREQUAL thread)
-  add_library(thread_suppressions OBJECT ${CMAKE_CURRENT_LIST_DIR}/thread_suppressions.cpp)
-  link_libraries(thread_suppressions)
-endif()
+add_library(suppressions OBJECT ${CMAKE_CURRENT_LIST_DIR}/${KVOD_SANITIZE}_suppressions.cpp)
+link_libraries(suppressions)

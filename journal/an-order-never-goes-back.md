@@ -23,3 +23,13 @@ The last two rows are of another kind: something was settled too early. The film
 | A file at each recorder | Recorders have no disk to look after, and we wanted to keep it so |
 
 The catalog is a second witness of the end, since nodes remember it. Nothing but a running recorder remembers the format.
+
+## The same test's other finds
+
+| What happened | Cause | Now |
+|---|---|---|
+| Two of a recording's voters are removed | `drain` knew nothing of recordings | It refuses while there is one |
+| A recorder with a wrong clock erases a kept title | It went by its own clock until the members answered | An erasure asks them first |
+| HLS hangs at the old end after `extend` | A table was sized at admission. The tester's guess, a copied timeline, was wrong | It grows |
+| RTSP at the live edge never answers | It waited for the very frame that it had asked for | It takes the box's frame, and jumps no further than the edge |
+| A cut-off access node ends an extended programme | It cannot know | Open. A box should ask a peer before it believes the end of a live edition |

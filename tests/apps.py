@@ -9,7 +9,7 @@ import urllib.request
 import uuid
 from xml.etree import ElementTree
 
-from browsers import NOTE_PICTURES, player_in_chromium
+from browsers import NOTE_PICTURES, empty_page, player_in_chromium
 from players import hls_url
 
 
@@ -106,4 +106,4 @@ APPS = {
 
 
 def app_in_chromium(name, *flags):
-    return player_in_chromium(*APPS[name], *flags)
+    return player_in_chromium(empty_page(), *APPS[name], *flags)

@@ -283,11 +283,12 @@ def empty_page():
 
 
 @contextlib.contextmanager
-def player_in_chromium(library, script, *flags):
+def player_in_chromium(page, library, script, *flags):
     flags += ("--autoplay-policy=no-user-gesture-required",)
-    with empty_page() as site, chromium(*flags) as driver:
+    with page as site, chromium(*flags) as driver:
         yield WebPlayer(driver, (WEB_PLAYERS / library).read_text(), script, site)
 
 
 def hls_js_in_chromium(*flags):
-    return player_in_chromium("hls.js/dist/hls.min.js", PLAY_WITH_HLS_JS, *flags)
+    page = contextlib.nullcontext((ROOT / "tests" / "web-players" / "page.html").as_uri())
+    return player_in_chromium(page, "hls.js/dist/hls.min.js", PLAY_WITH_HLS_JS, *flags)

@@ -9,7 +9,7 @@ from feeds import (BROADCAST, CLOSED_GROUPS, figures, frames_stored, free_group,
                    on_air, order)
 from film_checks import assert_sound_in_step, ffmpeg
 from harness import Cluster, wait_until
-from players import hls_url
+from players import CableBox, hls_url, rtsp_url
 from viewing import FPS, TITLE, Watcher, decode_numbers, runs_of, token
 
 
@@ -88,6 +88,11 @@ def test_a_broadcast_by_rtp_is_encoded_and_plays_in_the_page_and_by_hls(cluster,
             player.play(hls_url(cluster, 22) + "&start=live")
             seen = player.watch_past(frames_stored(cluster) + FPS)
             assert seen[0] > caught_up and seen == sorted(seen)
+
+        for subscriber, start in (23, "live"), (24, 600):
+            with CableBox(f"{rtsp_url(cluster, subscriber)}&start={start}") as box:
+                assert box.ask("PLAY") == 200
+                wait_until(lambda: box.watch(0.5) or box.film)
 
         assert cluster.json("capture", "list")["captures"][0]["pictures"] == "encoded"
         so_far = exported_frames(cluster, tmp_path / "so-far.ts")

@@ -68,7 +68,9 @@ def test_recorders_go_on_without_a_voter_that_has_left_the_cluster_file(cluster,
     with on_air(*feed, wraps_after_s=10) as sender:
         wait_until(lambda: listed(cluster))
         number = next(cluster.folder.glob("server-*/*.recording")).parent.name[-1]
-        cluster.kvod("drain", "--remove", f"server:{number}")
+        removal = "drain", "--remove", f"server:{number}"
+        assert "is being recorded" in cluster.kvod(*removal, expect=1).stderr
+        cluster.kvod(*removal, "--force")
         cluster.switch_off(f"server:{number}")
         text, found = re.subn(rf"\[\[server\]\]\n(?:\w.*\n)*id = {number}\n", "",
                               cluster.file.read_text())

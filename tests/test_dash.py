@@ -86,9 +86,11 @@ def test_shaka_player_has_a_subtitle_at_its_time(cluster, tmp_path, url_of):
     cluster.kvod("ingest", tmp_path / f"{name}.mkv")
     with app_in_chromium("Shaka Player") as app:
         app.play(url_of(cluster, 7, title=name), reports=True)
-        assert wait_until(lambda: app.run("return player.getTextTracks()"))[0]["language"] == "fr"
-        app.run("video.pause(); video.currentTime = 2;"
-                "player.selectTextTrack(player.getTextTracks()[0])")
+        wait_until(lambda: app.run("return video.currentTime > 0"))
+        assert app.run("return player.getTextTracks()")[0]["language"] == "fr"
+        app.run("video.pause(); video.currentTime = 2")
+        wait_until(lambda: not app.run("return video.seeking"))
+        app.run("player.selectTextTrack(player.getTextTracks()[0])")
         cue = wait_until(lambda: app.run(
             "const [cue] = [...video.textTracks].flatMap((track) => [...track.cues ?? []]);"
             "return cue && [cue.text, cue.startTime, cue.endTime]"))

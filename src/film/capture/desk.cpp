@@ -136,7 +136,7 @@ Order Desk::extend(const std::string& name, Seconds by) {
 
 std::optional<Order> Desk::stop(const std::string& name) {
   const Order order = find(name);
-  if (!order.has_format()) orders_.erase_unless_changed(order);
+  orders_.erase_unless_begun(order.id());
   return orders_.amend(order.id(), [&](Order& stored) {
     stored.set_until_ms(std::min(stored.until_ms(), ms_of(after(now_, kNoticeOfAStop))));
     stored.set_stopped(true);

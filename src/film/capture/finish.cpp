@@ -16,6 +16,7 @@
 #include "film/replication/throttle.h"
 #include "protocol/auth/grant.h"
 #include "service/store/catalog/claim.h"
+#include "service/store/etcd/agreed_clock.h"
 #include "service/store/session_report.h"
 
 namespace kvod::capture {
@@ -181,6 +182,9 @@ void expire(const Order& order, const Site& site) {
   // No grant is given or renewed for a retired edition.
   const bool viewers_have_gone = now >= date_of_ms(order.finished_ms()) + auth::Grant::kLasts;
   if (!is_due && !viewers_have_gone) return;
+  // A recorder goes by its own clock until the members have answered, and an erasure is final.
+  const std::optional<Date> agreed = store::ask_date(site.cluster.store, std::chrono::seconds(3));
+  if (!agreed || *agreed + std::chrono::seconds(1) < now) return;
 
   store::Catalog catalog(site.cluster.store);
   std::vector<std::uint64_t> editions{order.id()};

@@ -126,10 +126,12 @@ void Orders::erase(std::uint64_t id) {
   client_->commit({store::erase(store::one_key(key_of(id)))});
 }
 
-void Orders::erase_unless_changed(const Order& order) {
-  const std::string key = key_of(order.id());
-  client_->commit({store::when({store::has_value(key, store::versioned(order))},
-                               {store::erase(store::one_key(key))})});
+void Orders::erase_unless_begun(std::uint64_t id) {
+  const std::string key = key_of(id);
+  const std::optional<store::Entry> stored = client_->read(key);
+  if (!stored || decode(stored->value).has_format()) return;
+  client_->commit(
+      {store::when({store::has_value(key, stored->value)}, {store::erase(store::one_key(key))})});
 }
 
 }  // namespace kvod::capture

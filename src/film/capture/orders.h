@@ -46,7 +46,7 @@ class Orders {
   // The result, or nothing if the order has been erased. `change` must be harmless twice.
   std::optional<Order> amend(std::uint64_t id, const std::function<void(Order&)>& change);
   void erase(std::uint64_t id);
-  void erase_unless_changed(const Order& order);
+  void erase_unless_begun(std::uint64_t id);
 
  private:
   std::unique_ptr<store::Client> client_;

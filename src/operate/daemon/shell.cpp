@@ -21,7 +21,7 @@ namespace {
 using namespace std::chrono_literals;
 using cluster::Role;
 
-constexpr Duration kTick = 50ms;
+constexpr Duration kTick = 20ms;
 constexpr Duration kWeighEvery = 100ms;
 // Half of what one can read. Workers beyond the need only add wake-ups.
 constexpr double kKbpsPerReader = 16e6;

@@ -189,6 +189,14 @@ void require_other_copies(const cluster::Cluster& cluster, const cluster::AdminC
       server.name.to_string(), directory.find(films.front())->name, films.size());
 }
 
+// A recording's three servers are fixed, and no other is given its chunks.
+void require_no_recording(const Directory& directory) {
+  for (const auto& [id, title] : directory.titles()) {
+    if (!title.timeline.extent.live_since || title.retired) continue;
+    throw Error("'{}' is being recorded, and may need this server; --force goes ahead", title.name);
+  }
+}
+
 }  // namespace
 
 Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainOptions& options) {
@@ -240,6 +248,7 @@ Json remove_server(const cluster::Cluster& cluster, cluster::NodeName name,
   const ServerId id{name.id};
   store::Catalog catalog(cluster::store_config(cluster));
   catalog.require_whole();
+  if (!options.force) require_no_recording(catalog.read());
   // From the count until the store shows that it is leaving, so that the next one counts without
   // it.
   std::optional<store::Claim> turn;

@@ -14,23 +14,24 @@ Capacity Capacity::of(std::string_view user_agent, double kbps) {
 }
 
 void PlayerBuffer::give(Time now, SegmentIndex segment, std::size_t bytes) {
+  if (segment >= std::ssize(given_)) given_.resize(segments_.count());
   given_.at(segment) = {static_cast<std::uint32_t>(bytes),
                         static_cast<float>(to_seconds(now - began_))};
 }
 
 Time PlayerBuffer::given_at(Seconds place) const {
-  return began_ + to_duration(given_[segments_.at(place)].after_s);
+  return began_ + to_duration(given(segments_.at(place)).after_s);
 }
 
 Seconds PlayerBuffer::earliest_picture(SegmentIndex next, Capacity capacity) const {
   SegmentIndex first = next;
-  for (std::size_t held = 0; first > 0 && held < capacity.bytes;) held += given_[--first].bytes;
+  for (std::size_t held = 0; first > 0 && held < capacity.bytes;) held += given(--first).bytes;
   return std::clamp(segments_.start_of(next) - capacity.length, 0.0, segments_.start_of(first));
 }
 
 Seconds PlayerBuffer::earliest_target(SegmentIndex asked, Capacity capacity) const {
   SegmentIndex first = asked;
-  while (given_.at(asked).bytes == 0 && first > 0 && given_[first - 1].bytes > 0) --first;
+  while (given(asked).bytes == 0 && first > 0 && given(first - 1).bytes > 0) --first;
   return std::max(segments_.start_of(first), earliest_picture(asked, capacity));
 }
 

@@ -38,6 +38,11 @@ class PlayerBuffer {
     float after_s = 0;
   };
 
+  // A recording may be extended under its player.
+  Given given(SegmentIndex segment) const {
+    return segment < std::ssize(given_) ? given_[segment] : Given{};
+  }
+
   Time began_;
   Segments segments_;
   std::vector<Given> given_;  // of each segment
