@@ -207,7 +207,7 @@ TEST_F(BoxTest, InsistsOnABlockThatItsStreamHasPassedOver) {
   const Title title{.id = TitleId{7}, .timeline = {.extent = {.end = 1000}}};
   for (const bool passed_over : {false, true}) {
     ClientBuffer buffer(title.timeline, 4);
-    Intake intake(title, buffer, true);
+    Intake intake(title, buffer, true, Options().line_kbps);
     buffer.reserve({wire::Track::kPlay, 1}, {})->whole = passed_over;
     intake.expect({}, {{{wire::Track::kPlay, 0}, now + 1s}});
     intake.restart(now);
@@ -225,7 +225,7 @@ TEST_F(BoxTest, SeldomAsksALateNodeForABlockThatItHasNotPassedOver) {
   const Title title{.id = TitleId{7}, .timeline = {.extent = {.end = 1000}}};
   for (const bool passed_over : {false, true}) {
     ClientBuffer buffer(title.timeline, 4);
-    Intake intake(title, buffer, true);
+    Intake intake(title, buffer, true, Options().line_kbps);
     buffer.reserve({wire::Track::kPlay, 1}, {})->whole = passed_over;
     intake.expect({}, {{{wire::Track::kPlay, 0}, now + 1s}});
     intake.restart(now);
