@@ -27,8 +27,8 @@ constexpr Seconds kSplitsEvery = 1200;
 ByteCount BufferPrice::limit() const {
   // A start's lead arrives at once, and stays until the box's line has carried it.
   constexpr ByteCount kRoomForStarts = bytes_in(4 * kLead, kOneStream);
-  const ByteCount own = limits_.synch_buffer - bytes_in(kWorkingRoom, guests_);
-  return std::max(from_stream_seconds(1), std::min((1 - swing_) * own, own - kRoomForStarts));
+  return std::max(from_stream_seconds(1), std::min((1 - swing_) * limits_.synch_buffer,
+                                                   limits_.synch_buffer - kRoomForStarts));
 }
 
 void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t viewers,
