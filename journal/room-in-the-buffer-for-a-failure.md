@@ -24,7 +24,7 @@ The chain had four links.
 3. The overflow evicted from the fullest title, whose film was for merges, and not the guests' film that nobody would read. Those merges then needed streams of their own, which doubled the feeds.
 4. Each eviction rebuilt every hold of that title, at about 200 µs. The head fell behind, and film that it had not sent stayed pinned.
 
-## The three cures, of which two stayed
+## The rule
 
 The buffer is booked like the link. A node keeps 0.9 s for each stream of its part of its fullest peer's viewers, less the guests that it has. That comes out of what merges may hold, and never out of its own viewers' working room.
 A guest then takes no more than was kept for it: when a regrouping is put off, each start's holds are cut back to their last known reader. If the buffer overflows anyway, an eviction rebuilds only the holds that had the block.
@@ -49,8 +49,14 @@ The three cures were not run apart. The second row also skipped boxes' messages 
 |---|---|
 | Refuse newcomers unless the buffer has 0.9 s for each viewer of the node and of its peer | It refused 53 openings in evening 850991, which keeps its promises without that. A simulated pair of 100 viewers with 50 s at each node lost one node with no stall. The door's present rule leaves a pair 0.45 s for each |
 
-## The booking lost
+## How much room
 
-The room that names this page is in `45de3237`, and was taken out again. Friday's 0.2% had hidden what it costs a pair with a small buffer: a planned flash-neighborhood took 459 server streams, where its test allows 416.
-So we ran the other two cures without it, once, on 32 quiet cores. All 8,750 were admitted, and the buffer was full. The 4,375 guests moved in 0.49 s at p99, with 2 stalls and no gap.
-An overflow had been ruinous only because guests pinned so much, and each eviction cost so much.
+Friday's 0.2% had hidden what the room costs a pair with a small buffer. A test of `plan` showed it.
+
+| Room | A planned flash-neighborhood | Failures |
+|---|---|---|
+| 0.9 s for every guest | 459 server streams, where its test allows 416 | hub-of-two has no gap in three runs |
+| None (`35db089b`) | Passes | hub-of-two has no gap in one run, with all 8,750 and a full buffer. Three pinned simulations of faults break |
+| **That, up to a fortieth of the buffer** | Passes | Those three pass. hub-of-two has not been run with it |
+
+So the other two cures are what ended the collapse. A fortieth was the only bound that we tried, and we judged it by those tests. We did not find out whether the three break for lack of room or by chance.

@@ -59,7 +59,6 @@ def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})
 
 
-@open_bug("a box starts on a node whose link is narrow")
 def test_a_box_that_starts_on_a_narrow_node_does_not_stall(tmp_path):
     scenario(tmp_path, "box-starts-on-a-narrow-node", range(1, 4), {"isolation"})
 
@@ -130,7 +129,6 @@ def test_viewers_of_a_small_lone_server_have_no_gap_soon_after_it_is_wiped(tmp_p
     scenario(tmp_path, "wiped-lone-server", range(1, 41), {"isolation"})
 
 
-@open_bug("a small full node has too little left for repair")
 def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
     evening(tmp_path, 880027, {"isolation"})
 

@@ -27,8 +27,11 @@ constexpr Seconds kSplitsEvery = 1200;
 ByteCount BufferPrice::limit() const {
   // A start's lead arrives at once, and stays until the box's line has carried it.
   constexpr ByteCount kRoomForStarts = bytes_in(4 * kLead, kOneStream);
-  return std::max(from_stream_seconds(1), std::min((1 - swing_) * limits_.synch_buffer,
-                                                   limits_.synch_buffer - kRoomForStarts));
+  // Room costs server streams all night, and an overflow costs them only after a failure.
+  constexpr double kMostForGuests = 0.025;
+  const ByteCount own = limits_.synch_buffer - std::min(bytes_in(kWorkingRoom, guests_),
+                                                        kMostForGuests * limits_.synch_buffer);
+  return std::max(from_stream_seconds(1), std::min((1 - swing_) * own, own - kRoomForStarts));
 }
 
 void BufferPrice::steer(Time now, const MemoryCalendar& memory, std::size_t viewers,

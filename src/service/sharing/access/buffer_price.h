@@ -15,7 +15,13 @@ class BufferPrice {
   void steer(Time now, const MemoryCalendar& memory, std::size_t viewers, Rate spare_streams);
   Time deadline() const { return steered_at_ + kSteerEvery; }
 
-  // The most that may be held. The rest is for blocks in passing.
+  // The guests' streams may come at any moment, and merges cannot be undone so fast. Nothing is
+  // kept from the streams that are `passing` already.
+  void keep_room_for(Rate guests, Rate passing) {
+    guests_ = std::clamp(most_through(limits_.synch_buffer) - passing, Rate{}, guests);
+  }
+
+  // The most that may be held. The rest is for blocks in passing, and for a failure's guests.
   ByteCount limit() const;
   Seconds stream_worth() const { return worth_; }
   // Until the price has been steered for a while it is only a guess.
@@ -47,6 +53,7 @@ class BufferPrice {
   double optimism_ = 0;  // as a part of the buffer
   Seconds worth_ = kFirstWorth;
   ByteCount affordable_;
+  Rate guests_;
 };
 
 }  // namespace kvod::sharing

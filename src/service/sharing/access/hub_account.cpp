@@ -74,6 +74,14 @@ Rate HubAccount::away_from(AccessId home, const Occupancy& own) const {
   return among(own.guests) + among(at_peers_);
 }
 
+Rate HubAccount::part_of_a_peer() const {
+  Rate most;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.told) most = std::max(most, peer.told->exposure / static_cast<double>(peers_.size()));
+  }
+  return most;
+}
+
 void HubAccount::follow_overlap(AccessId home, Rate at_home, const Occupancy& own, Time now) {
   Overlap& overlap = overlaps_.try_emplace(home, Overlap{.empty_at = now}).first->second;
   const Rate away = away_from(home, own);

@@ -37,6 +37,8 @@ class HubAccount {
 
   // What a node's viewers take as guests of the others.
   Rate away_from(AccessId home, const Occupancy& own) const;
+  // This node's equal part of the viewers of its fullest peer.
+  Rate part_of_a_peer() const;
   Slack slack(const Occupancy& own, Priority priority) const;
   // What controls here may take of it before the peers have heard again.
   Rate ration(const Occupancy& own) const;

@@ -48,6 +48,8 @@ Rate Plant::away() const {
   return std::max(own.absent, hub_.away_from(limits_.id, own));
 }
 
+Rate Plant::expected_guests() const { return std::max(Rate{}, hub_.part_of_a_peer() - guests_); }
+
 double Plant::falls_on_servers(const Film& film) const {
   if (film.is_resident(Track::kPlay)) return hub_.without_flash_elsewhere(film.id);
   return film.whole ? 0 : 1;

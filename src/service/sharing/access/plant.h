@@ -48,6 +48,8 @@ class Plant {
   bool is_strained() const { return limits_.allowance.with_starts < limits_.streams; }
   // What its own viewers will take when they are back.
   Rate away() const;
+  // The streams that one peer's failure would bring, beyond the guests that are here.
+  Rate expected_guests() const;
   bool is_alone() const { return limits_.peers.empty(); }
   FlashList& on_flash() { return on_flash_; }
   // The share of the film's viewers who would need its servers if the node failed.

@@ -404,6 +404,7 @@ void AccessPolicy::State::begin(Time now) {
   }
   if (now < price_.deadline()) return;
   memory_.advance(now);
+  price_.keep_room_for(plant_.expected_guests(), passing());
   price_.steer(now, memory_, viewers_.size(), servers_.spare() / limits_.access_nodes);
   servers_.tell(price_.stream_worth(), limits_.servers);
   const ByteCount excess = memory_.imminent() - price_.limit();
