@@ -101,7 +101,7 @@ With the buffer booked, and the door held open, the survivor's head ran for 0.55
 | Book no time for a guest's first lease of repair, which is only a bound | 18,900 becomes 18,300 |
 
 With both, three slow simulated nodes had gaps ten seconds after a kill on the test's own seed, under two orders of sends, and had none without them. We did not find which was to blame.
-The head then became cheaper, so the next commit takes both out.
+The head then became cheaper, so the next commit takes both out. We guessed that the door would now open without them, and it did not.
 
 ## A landing is no measure
 
@@ -110,3 +110,14 @@ It now leaves out a rush, as it leaves out the times when the node is late. That
 
 The same run showed a pair overloaded from outside for 20 s, which then recovered by itself. It also showed a price of testing on one machine: the node that came back took 14 s and over 100 s of processor time
 to touch its 24 GiB, and meanwhile the survivor lost film on its way in.
+
+## On quiet cores, at bde40f17
+
+docs/figures.md has three runs of each of the four large scenarios. The pair's failover held: under 0.5 s at p99, with no gap. But the door let in only 7,500 to 7,800 of 8,750, and storms' controls waited for 19 to 69 s at p99.
+On that machine boxes and servers took about twice the processor time for each viewer that they took on ours, and the nodes a quarter more. We kept only the reports, so what follows are guesses.
+
+- A node that has shut its door has only a tenth of its booked time left for controls, and a storm that splits a crowd needs more. Failed tries and repeated Wants then add strain, which the meter reads as a smaller capacity.
+- The busiest thread may be a lane or a reader there, and waiting on shared cores counts as strain.
+- The lone nodes' gaps came with no fault. Their buffers keep no room for guests, so a hiccup may overflow one that merges have filled.
+
+The next step is one run of each on such a machine with each thread's time, the meter's capacity, and `bench/timeline`.
