@@ -14,6 +14,8 @@
 **The rule.** Copies of an order merge. It gains a format once; its end only moves later until it is stopped, and then only sooner; it finishes once. A recorder that knows more than the store writes that back, and one that is about to finish merges first.
 Only the purge of its title ends an order that has begun, and a purge is remembered by the nodes. That replaced two special cases: a take that ignored an order with no format, and one that went on unseen when the store had lost its order.
 
+We first put a lost order back at once. A recorder then listed its title in the empty store, and `restore` refused that store. So both now wait for the restore.
+
 The last two rows are of another kind: something was settled too early. The film id is now chosen when the title is listed, and a removed voter abstains.
 
 | Considered | Why not |

@@ -125,8 +125,11 @@ bool list_live_edition(const Order& order, const Site& site) {
     });
     return true;
   }
-  if (Orders(site.cluster.store).is_purged(order.id())) return false;
+  Orders orders(site.cluster.store);
+  if (orders.is_purged(order.id())) return false;
   catalog.prepare_to_change();
+  // With a title in it, a store that has lost its data could no longer take a backup.
+  if (!orders.has(order.id())) throw Error("the store has lost its order, and needs a restore");
   for (const store::Film& film : catalog.find_films({order.film_id()})) {
     if (film.has_id(order.film_id())) title.film_id = store::distinct_id(order.film_id(), title.id);
   }

@@ -96,13 +96,17 @@ std::vector<Order> Orders::read(const std::function<void(const std::string&)>& u
   return orders;
 }
 
-bool Orders::add(const Order& order) {
+void Orders::add(const Order& order) {
   check(order);
-  if (is_purged(order.id())) return false;
   const std::string key = key_of(order.id());
   client_->commit(
       {store::when({store::has_value(key, "")}, {store::put(key, store::versioned(order))})});
-  return true;
+}
+
+bool Orders::has(std::uint64_t id) { return client_->read(key_of(id)).has_value(); }
+
+bool Orders::were_restored() {
+  return client_->read(store::keys::kRestored) || client_->read(store::keys::kRebuilt);
 }
 
 bool Orders::is_purged(std::uint64_t id) {

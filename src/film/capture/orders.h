@@ -41,7 +41,9 @@ class Orders {
 
   // One that cannot be read is left out, and `unreadable` is told why.
   std::vector<Order> read(const std::function<void(const std::string&)>& unreadable);
-  bool add(const Order& order);  // false if its title has been purged
+  void add(const Order& order);
+  bool has(std::uint64_t id);
+  bool were_restored();  // from a backup or from the nodes, since the store was last empty
   bool is_purged(std::uint64_t id);
   // The result, or nothing if the order has been erased. `change` must be harmless twice.
   std::optional<Order> amend(std::uint64_t id, const std::function<void(Order&)>& change);

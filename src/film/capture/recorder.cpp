@@ -73,7 +73,9 @@ void Recorder::reconcile(Orders& stored, std::vector<Order>& orders) const {
     const Order own = job.take ? job.take->order() : job.order;
     const auto read = std::ranges::find(orders, id, &Order::id);
     if (read == orders.end()) {
-      if (job.take && own.has_format() && stored.add(own)) orders.push_back(own);
+      if (!job.take || !own.has_format() || stored.is_purged(id)) return;
+      if (stored.were_restored()) stored.add(own);
+      orders.push_back(own);
       return;
     }
     if (job.take && own.has_format() && stored.is_purged(id)) {
