@@ -12,6 +12,7 @@ import pytest
 
 from film_checks import make_film
 from harness import KVOD, ROOT, wait_until
+from test_manual import INSTALLED
 
 NODES = {"store": 3, "server": 3, "access": 2, "gateway": 1}
 
@@ -70,6 +71,11 @@ def test_it_carries_its_licence_and_changelog(root):
     assert re.search(r"\d+\.\d+\.\d+", changelog)[0] == version, "not the newest that it names"
     assert len(list(root.parent.glob(f"kvod_{version}_*.deb"))) == 1
     assert "Apache License" in (root / "usr/share/doc/kvod/copyright").read_text()
+
+
+def test_it_carries_every_page_that_its_manual_links_to(root):
+    manual = root / "usr/share/doc/kvod"
+    assert [page for page in INSTALLED if not (manual / page.relative_to(ROOT)).exists()] == []
 
 
 def test_it_sets_the_socket_buffers_that_the_doctor_wants(root):
