@@ -4,7 +4,7 @@ Each access node used to keep a fixed share of its budget for a peer's failure. 
 It refused viewers beside an idle peer, kept too little beside a small one, and needed a special case for each way in which viewers can be away from home.
 
 Now each node tells its peers how full it is, and all work out the same thing: does any one node's exposure fit in what the others have free?
-[docs/sizing.md](../docs/sizing.md#the-room-for-a-failure) has the rules. These are the reasons.
+[docs/sizing.md](../docs/admission.md#the-room-for-a-failure) has the rules. These are the reasons.
 
 - **The word goes through the servers**, one at a time in turn. Access nodes have no links with each other, and the store is off the playing path.
 - **Guests count at their home for newcomers.** The question for a newcomer is whether the hub will be sound once everybody is back. That replaced the servers' tally of who is away.
