@@ -48,7 +48,7 @@ bool measure(RealStore& store, Savers& savers, std::uint64_t rounds) {
   if (store.config().members.size() == 1) return kept_up;
   store.kill(2);
   store.wipe(2);
-  kept_up &= store.move(2, 1) == 0;
+  store.move(2, 1);
   kept_up &= report("replace");
   store.start_all(1h);
   return report("moving") && kept_up;

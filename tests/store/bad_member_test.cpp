@@ -20,14 +20,8 @@ using testing::HasSubstr;
 
 class OneBadMember : public testing::Test {
  protected:
-  // Returns the write's revision, once it is in every member's file.
   std::int64_t store(const std::string& key, const std::string& value) {
-    const std::int64_t revision = client_.commit({put(key, value)}).revision;
-    for (const std::size_t member : {0, 1, 2}) {
-      await(
-          [&] { return !places_of(store_.database(member), toggle_key_mark(key, value)).empty(); });
-    }
-    return revision;
+    return store_at_rest(store_, key, value);
   }
 
   // The members then check their data only every minute or two.
@@ -70,7 +64,7 @@ class OneBadMember : public testing::Test {
   }
 
   GuardReport report_of(std::size_t member) {
-    return probe_members(store_.config())[member].guard.value_or(GuardReport{});
+    return store_.probe()[member].guard.value_or(GuardReport{});
   }
 
   const std::string key_ = keys::of(Viewing{SubscriberId{0x4711}, TitleId{0xABC}});
@@ -164,10 +158,8 @@ TEST_F(OneBadMember, AcknowledgesNoWriteThatOnlyItHasMade) {
     number += static_cast<char>((rest & 0x7F) | (rest > 0x7F ? 0x80 : 0));
   }
   flip_last_byte_of(store_.database(0), key_ + '\x10' + number + '\x18' + number[0]);
-  await([&] {  // until then etcd answers from memory
-    Client damaged = Client::of_member(store_.config(), 0, kPatience);
-    return entries_in(damaged.call("/v3/kv/range", one_key(key_))).at(0).revision != revision;
-  });
+  Client damaged = Client::of_member(store_.config(), 0, kPatience);
+  ASSERT_EQ(entries_in(damaged.call("/v3/kv/range", one_key(key_))).at(0).revision, revision ^ 1);
 
   const Json write = when({last_changed(one_key(key_), revision ^ 1)}, {put("new", "saved")});
   EXPECT_FALSE(held(client.commit({write}).results.at(0)));
@@ -290,7 +282,7 @@ TEST_F(OneBadMember, WhoseLogHangsLosesItsWatchersAndIsReported) {
                 testing::ThrowsMessage<Unanswered>(HasSubstr("lags")));
   }
   await([&] { return report_of(member).stalled; });
-  EXPECT_THAT(troubles_of(probe_members(store_.config()), member), testing::SizeIs(1));
+  EXPECT_THAT(troubles_of(store_.probe(), member), testing::SizeIs(1));
 }
 
 TEST_F(OneBadMember, ThatWasSentADatabaseWaitsForNoCompactionOfItsOwn) {

@@ -77,7 +77,6 @@ class WrongDisk : public testing::TestWithParam<Disk> {
         store_.wake(kReturning);
         std::this_thread::sleep_for(5ms);
         store_.pause(kReturning);
-        std::this_thread::sleep_for(5ms);  // the signal takes a moment to reach every thread
         return (received = entries_received()) > before + 2;
       });
       return received < before + kMissedMegabytes / 2;

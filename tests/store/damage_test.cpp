@@ -16,22 +16,15 @@ using testing::ElementsAre;
 constexpr Viewing kViewing{SubscriberId{0x4711}, TitleId{0xABC}};
 const ViewingRecord kRecord = viewing_at(0x1122334455667788, {}, {7});
 
-std::string as_stored(const std::string& value) {
-  return toggle_key_mark(keys::of(kViewing), value);
-}
-
 std::string half_of_the_stored_record() {
-  const std::string stored = as_stored(encode(kRecord));
+  const std::string stored = toggle_key_mark(keys::of(kViewing), encode(kRecord));
   return stored.substr(0, stored.size() / 2);
 }
 
 class Damage : public testing::Test {
  protected:
   void store(const std::string& value) {
-    Client(store_.start_all().config(), kPatience).commit({put(keys::of(kViewing), value)});
-    for (const std::size_t member : {0, 1, 2}) {
-      await([&] { return !places_of(store_.database(member), as_stored(value)).empty(); });
-    }
+    store_at_rest(store_.start_all(), keys::of(kViewing), value);
   }
 
   void flip(std::size_t member, const std::string& bytes) {
@@ -125,10 +118,11 @@ TEST_F(Damage, WithNoThirdMemberToAskIsPlacedByTheChecksum) {
   store(encode(kRecord));
   store_.kill(2);
   flip(0, half_of_the_stored_record());
+  std::vector<MemberHealth> members;
   await([&] {
-    return !probe_members(store_.config())[0].is_sound() && probe_members(store_.config())[0].guard;
+    members = store_.probe();
+    return members[0].guard && !members[0].is_sound();
   });
-  const std::vector<MemberHealth> members = probe_members(store_.config());
   EXPECT_THAT(troubles_of(members, 0),
               ElementsAre(testing::Field(&Trouble::sentence, testing::HasSubstr("damaged"))));
   EXPECT_TRUE(members[1].serves());

@@ -5,6 +5,9 @@
 #include <cstring>
 #include <fstream>
 
+#include "service/store/etcd/client.h"
+#include "service/store/format/values.h"
+
 namespace kvod::store {
 namespace {
 
@@ -49,6 +52,29 @@ std::vector<std::size_t> places_of(const fs::path& file, std::string_view bytes)
 
 void overwrite(const fs::path& file, std::size_t at, std::string_view bytes) {
   std::fstream(file).seekp(static_cast<std::streamoff>(at)) << bytes;
+}
+
+std::int64_t store_at_rest(const RealStore& store, const std::string& key, const std::string& value) {
+  // Each write copies the database's last leaf to a new page, which would leave damage behind. A leaf
+  // of large records holds four at most, so four more push this record out of the last one.
+  constexpr int kFillers = 4;
+  std::vector<Json> puts(1, put(key, value));
+  for (int i = 0; i < kFillers; ++i) {
+    puts.push_back(put(fmt::format("filler/{}", i), std::string(getpagesize(), 'x')));
+  }
+  const auto await_in_every_file = [&](std::string_view bytes) {
+    for (std::size_t member = 0; member < store.config().members.size(); ++member) {
+      await([&] { return !places_of(store.database(member), bytes).empty(); });
+    }
+  };
+  Client client(store.config(), kPatience);
+  const std::int64_t revision = client.commit(puts).revision;
+  await_in_every_file(toggle_key_mark(key, value));
+  // Pages are written before they are committed. A later write's pages show that they have been.
+  const std::string later = fmt::format("later than {}", revision);
+  client.commit({put("filler/last", later)});
+  await_in_every_file(later);
+  return revision;
 }
 
 void flip_last_byte_of(const fs::path& file, std::string_view bytes) {

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <thread>
 
+#include "disk_faults.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/etcd/health.h"
 
@@ -24,6 +25,25 @@ void await_healthy(const StoreConfig& config, Duration patience) {
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
+}
+
+// Of the process and all its descendants. A thread that has ended counts as stopped.
+bool every_thread_has_stopped(pid_t process) {
+  std::error_code gone;
+  for (fs::directory_iterator thread(fmt::format("/proc/{}/task", process), gone);
+       thread != fs::directory_iterator(); thread.increment(gone)) {
+    const std::string stat = content_of(thread->path() / "stat");
+    const char state = stat.empty() ? 'Z' : stat.at(stat.rfind(')') + 2);
+    if (state == 'R' || state == 'S') return false;
+    std::ifstream children(thread->path() / "children");
+    bool has_children = false;
+    for (pid_t child = 0; children >> child; has_children = true) {
+      if (!every_thread_has_stopped(child)) return false;
+    }
+    // It finishes its write first. But one that is spawning a stopped child waits so for good.
+    if (state == 'D' && !has_children) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -58,11 +78,17 @@ RealStore& RealStore::start_all(Duration patience) {
 
 void RealStore::kill(std::size_t member) { nodes_->kill(name(member)); }
 
+void RealStore::pause(std::size_t member) {
+  await([&] {
+    nodes_->pause(name(member));
+    return every_thread_has_stopped(guard_pid(member));
+  });
+}
+
 void RealStore::copy_disk(std::size_t member) {
   const fs::path copy = folder(member).string() + ".old";
   fs::remove_all(copy);
   pause(member);
-  std::this_thread::sleep_for(50ms);  // the signal takes a moment to reach every thread
   fs::copy(folder(member), copy, fs::copy_options::recursive);
   wake(member);
 }
@@ -72,18 +98,18 @@ void RealStore::roll_back(std::size_t member) const {
   fs::copy(folder(member).string() + ".old", folder(member), fs::copy_options::recursive);
 }
 
-int RealStore::move(std::size_t member, std::uint32_t host) {
+void RealStore::move(std::size_t member, std::uint32_t host) {
   const Address address{slice_.box_ip(host), config_.members[member].port};
+  const fs::path output = scratch("replace.log");
+  fs::remove(output);
   cluster::Process command({KVOD_PROGRAM, "store", "replace", std::to_string(member),
                             address.to_string(), "--cluster", cluster().file},
-                           scratch("replace.log"));
-  const int exit_code = command.wait(kPatience).value();
-  if (exit_code == 0) {
-    config_.members[member] = address;
-    config_.latest_move =
-        std::make_shared<LatestMove>();  // as in a process that reads the file anew
+                           output);
+  if (const int exit_code = command.wait(kPatience).value(); exit_code != 0) {
+    throw Error("the move exited with {}: {}", exit_code, content_of(output));
   }
-  return exit_code;
+  config_.members[member] = address;
+  config_.latest_move = std::make_shared<LatestMove>();  // as in a process that reads the file anew
 }
 
 std::size_t RealStore::leader() const {
@@ -92,11 +118,13 @@ std::size_t RealStore::leader() const {
   return *leader;
 }
 
-pid_t RealStore::etcd_pid(std::size_t member) const {
+pid_t RealStore::guard_pid(std::size_t member) const {
   pid_t guard = 0;
   std::ifstream(cluster().pid_file(name(member))) >> guard;
-  return child_of(guard);
+  return guard;
 }
+
+pid_t RealStore::etcd_pid(std::size_t member) const { return child_of(guard_pid(member)); }
 
 Seconds RealStore::cpu_time() {
   Seconds total = 0;
@@ -115,16 +143,17 @@ pid_t child_of(pid_t parent) {
   throw Error("process {} has no child", parent);
 }
 
-void await(const std::function<bool()>& condition) {
+void await(const std::function<bool()>& condition, std::source_location caller) {
   io::Loop loop;
-  run_until(loop, condition);
+  run_until(loop, condition, caller);
 }
 
-void run_until(io::Loop& loop, const std::function<bool()>& condition) {
+void run_until(io::Loop& loop, const std::function<bool()>& condition, std::source_location caller) {
   const Time give_up = io::Loop::now() + kPatience;
   io::Timer pause(loop, [&](Time) { loop.stop(); });
   while (!condition()) {
-    if (io::Loop::now() > give_up) throw Error("what the test waited for did not happen");
+    if (io::Loop::now() > give_up) {
+throw Error("{}:{}: what the test waited for did not happen", caller.file_name(), caller.line());}
     pause.set(io::Loop::now() + 10ms);
     loop.run();
   }

@@ -4,9 +4,11 @@
 
 #include <filesystem>
 #include <functional>
+#include <source_location>
 
 #include "base/io/loop.h"
 #include "operate/cluster/local.h"
+#include "service/store/etcd/health.h"
 #include "service/store/store_config.h"
 
 namespace kvod::store {
@@ -34,16 +36,19 @@ class RealStore {
   void start(std::size_t member) { nodes_->start(name(member)); }
   void kill(std::size_t member);
   void stop(std::size_t member) { nodes_->stop(name(member)); }
-  void pause(std::size_t member) { nodes_->pause(name(member)); }
+  void pause(std::size_t member);  // and waits until every thread has stopped
   void wake(std::size_t member) { nodes_->wake(name(member)); }
 
   void copy_disk(std::size_t member);  // as it is at this instant
   void roll_back(std::size_t member) const;
   void wipe(std::size_t member) const { std::filesystem::remove_all(folder(member)); }
 
-  // Runs `kvod store replace`, and returns its exit code. `host` is any small number.
-  int move(std::size_t member, std::uint32_t host);
+  // Runs `kvod store replace`. Throws Error, with all that the command printed, if that fails.
+  // `host` is any small number.
+  void move(std::size_t member, std::uint32_t host);
 
+  // Patiently, so that a member which is merely short of processors is not taken for one that is down.
+  std::vector<MemberHealth> probe() const { return probe_members(config_, 5s); }
   std::size_t leader() const;
   pid_t etcd_pid(std::size_t member) const;
   Seconds cpu_time();
@@ -54,6 +59,8 @@ class RealStore {
     return {cluster::Role::kStore, static_cast<std::uint32_t>(member)};
   }
 
+  pid_t guard_pid(std::size_t member) const;  // 0 if it has not been started
+
   cluster::LoopbackSlice slice_;
   std::filesystem::path root_;
   std::optional<cluster::LocalCluster> nodes_;
@@ -63,8 +70,8 @@ class RealStore {
 pid_t child_of(pid_t parent);
 
 // These throw if `condition` does not come to hold.
-void await(const std::function<bool()>& condition);
-void run_until(io::Loop& loop, const std::function<bool()>& condition);
+void await(const std::function<bool()>& condition, std::source_location caller = std::source_location::current());
+void run_until(io::Loop& loop, const std::function<bool()>& condition, std::source_location caller = std::source_location::current());
 
 Title make_title(std::uint64_t id, std::string name);
 

@@ -1,5 +1,6 @@
 // Members that are restarted while another is down, and members that are moved.
 #include <fstream>
+#include <future>
 
 #include "base/core/random.h"
 #include "savers.h"
@@ -59,7 +60,7 @@ TEST_F(Upkeep, AnEmptyMemberWhoseFileNamesOnlyItselfIsToldWhereTheOthersAre) {
   fs::copy_file(store_.cluster().file, old_file);
   for (const std::uint32_t member : {0, 1}) {
     store_.kill(member);
-    ASSERT_EQ(store_.move(member, 10 + member), 0);
+    store_.move(member, 10 + member);
     store_.start_all();
   }
   store_.kill(2);
@@ -117,16 +118,34 @@ TEST_F(Upkeep, ANodeFollowsAllThreeMembersToNewAddresses) {
 
   store_.kill(0);  // a machine that is lost
   store_.wipe(0);
-  ASSERT_EQ(store_.move(0, 10), 0);
-  EXPECT_EQ(store_.move(1, 11), 1) << "the first has not arrived";
+  store_.move(0, 10);
+  EXPECT_THAT([&] { store_.move(1, 11); }, testing::ThrowsMessage<Error>(testing::ContainsRegex("exited with 1: .*store:0 is down")));
   store_.start_all();
-  ASSERT_EQ(store_.move(1, 11), 0);  // one that runs, and keeps its disk
+  store_.move(1, 11);  // one that runs, and keeps its disk
   store_.await_log(1, "has been moved");
   store_.kill(1);
   store_.start_all().kill(2);
-  ASSERT_EQ(store_.move(2, 12), 0);
-  EXPECT_EQ(store_.move(2, 12), 0);
+  store_.move(2, 12);
+  store_.move(2, 12);
   expect_everywhere("precious");  // by a client that was idle throughout
+}
+
+TEST_F(Upkeep, ALostLeaderCanBeMovedAtAnyMomentOfTheElection) {
+  const std::size_t lost = store_.leader();
+  store_.kill(lost);
+  await([&] {
+    store_.move(lost, 10);
+    return find_leader(store_.config()).has_value();
+  });
+}
+
+TEST_F(Upkeep, AMoveWaitsForAMemberThatIsRestarting) {
+  store_.kill(2);
+  store_.stop(1);
+  auto moved = std::async(std::launch::async, [&] { store_.move(2, 12); });
+  EXPECT_EQ(moved.wait_for(1s), std::future_status::timeout);
+  store_.start(1);
+  moved.get();
 }
 
 TEST_F(Upkeep, WhatIsLeftAtTheOldAddressNeverRunsAgain) {
@@ -136,7 +155,7 @@ TEST_F(Upkeep, WhatIsLeftAtTheOldAddressNeverRunsAgain) {
   const StoreConfig before = store_.config();
   store_.kill(2);
   store_.copy_disk(2);
-  ASSERT_EQ(store_.move(2, 12), 0);
+  store_.move(2, 12);
   store_.start_all();
 
   const cluster::Process old({KVOD_PROGRAM, "store", "--id", "2", "--cluster", old_file},
@@ -153,7 +172,7 @@ TEST_F(Upkeep, AMemberMovesWhileTheStoreWaitsForItAndThenLosesItsDisk) {
   store_.wipe(0);
   store_.start(2);
   expect_to_wait(1);
-  await([&] { return store_.move(0, 10) == 0; });
+  store_.move(0, 10);
   expect_everywhere("precious");
 
   for (const std::size_t member : {2, 1, 0}) store_.kill(member);
@@ -168,7 +187,7 @@ TEST_F(Upkeep, NoSaveIsLostWhenMembersAreKilledDuringAMove) {
   Savers savers(store_.config(), {});
   savers.await_reboots();
   const std::size_t moved = random.below(3);
-  ASSERT_EQ(store_.move(moved, 10), 0);
+  store_.move(moved, 10);
   store_.kill(moved);
   if (random.chance(0.5)) store_.wipe(moved);
   for (int step = 0; step < 6; ++step) {

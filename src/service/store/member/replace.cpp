@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kTimeToConfirm = 15s;
 constexpr Duration kTimeToAnswer = 2s;
+constexpr Duration kTimeToSettle = 15s;  // several elections, or a member's start
+constexpr Duration kBetweenTries = 100ms;
 
 bool waits_with_a_log(const MemberHealth& member) {
   return member.guard && member.guard->log_entries > 0 &&
@@ -31,9 +33,29 @@ void tell(const StoreConfig& config, std::size_t member, const Placement& placem
       if (ask_guard(config, address, kTimeToAnswer).placement == placement) return;
     } catch (const Unanswered&) {  // NOLINT(bugprone-empty-catch): it may be restarting
     }
-    std::this_thread::sleep_for(100ms);
+    std::this_thread::sleep_for(kBetweenTries);
   } while (std::chrono::steady_clock::now() < give_up);
   throw Error("store:{} has not confirmed the move; give the same command again", member);
+}
+
+// No member serves during an election or its own start, so only a fault that lasts refuses a move.
+Placement await_a_safe_move(StoreConfig& config, std::size_t member, Address address) {
+  const Time give_up = std::chrono::steady_clock::now() + kTimeToSettle;
+  std::optional<GuardReport> last_report;
+  while (true) {
+    std::vector<MemberHealth> members = find_members(config, kTimeToAnswer);
+    // An old member that has answered once is not taken for gone because a later answer is slow.
+    if (!members[member].guard) members[member].guard = last_report;
+    last_report = members[member].guard;
+    try {
+      require_others_to_hold_all(members, member, config.members[member] != address);
+      if (const std::optional<Placement> placement = newest_placement(members)) return *placement;
+      throw Error("the store has yet to start for the first time");
+    } catch (const Error&) {
+      if (std::chrono::steady_clock::now() >= give_up) throw;
+    }
+    std::this_thread::sleep_for(kBetweenTries);
+  }
 }
 
 }  // namespace
@@ -55,19 +77,16 @@ Address replace_member(StoreConfig config, std::size_t member, Address address,
   if (config.members.size() != kMembers) {
     throw Error("a store of one member is moved by backing it up and restoring it");
   }
-  const std::vector<MemberHealth> members = find_members(config);
-  std::optional<Placement> placement = newest_placement(members);
-  require_others_to_hold_all(members, member, config.members[member] != address);
-  if (!placement) throw Error("the store has yet to start for the first time");
+  Placement placement = await_a_safe_move(config, member, address);
   for (const std::size_t other : others(member)) {
-    if (placement->members[other] == address) {
+    if (placement.members[other] == address) {
       throw UsageError("store:{} is at {}", other, address.to_string());
     }
   }
   agreed();
-  const Address before = std::exchange(placement->members[member], address);
-  if (before != address) ++placement->moves;
-  for (const std::size_t other : others(member)) tell(config, other, *placement);
+  const Address before = std::exchange(placement.members[member], address);
+  if (before != address) ++placement.moves;
+  for (const std::size_t other : others(member)) tell(config, other, placement);
   return before;
 }
 

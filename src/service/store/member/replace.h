@@ -10,7 +10,7 @@ namespace kvod::store {
 // then on its disk counts as lost. The guard that starts there does the rest, in pass_barrier().
 //
 // `agreed` is called once the move is found to be safe, and before anything changes. Throws Error
-// if it is not safe, or not confirmed. Repeating it is harmless.
+// if it does not become safe within seconds, or is not confirmed. Repeating it is harmless.
 Address replace_member(StoreConfig config, std::size_t member, Address address,
                        const std::function<void()>& agreed);
 
