@@ -54,9 +54,10 @@ void overwrite(const fs::path& file, std::size_t at, std::string_view bytes) {
   std::fstream(file).seekp(static_cast<std::streamoff>(at)) << bytes;
 }
 
-std::int64_t store_at_rest(const RealStore& store, const std::string& key, const std::string& value) {
-  // Each write copies the database's last leaf to a new page, which would leave damage behind. A leaf
-  // of large records holds four at most, so four more push this record out of the last one.
+std::int64_t store_at_rest(const RealStore& store, const std::string& key,
+                           const std::string& value) {
+  // Each write copies the database's last leaf to a new page, which would leave damage behind. A
+  // leaf of large records holds four at most, so four more push this record out of the last one.
   constexpr int kFillers = 4;
   std::vector<Json> puts(1, put(key, value));
   for (int i = 0; i < kFillers; ++i) {

@@ -13,9 +13,11 @@ std::string content_of(const std::filesystem::path& file);
 std::vector<std::size_t> places_of(const std::filesystem::path& file, std::string_view bytes);
 void overwrite(const std::filesystem::path& file, std::size_t at, std::string_view bytes);
 
-// Writes a record that can then be damaged in any member's database, whether that runs or is killed:
-// each has committed it, to a page that it will not copy again. Returns the write's revision.
-std::int64_t store_at_rest(const RealStore& store, const std::string& key, const std::string& value);
+// Writes a record that can then be damaged in any member's database, whether that runs or is
+// killed: each has committed it, to a page that it will not copy again. Returns the write's
+// revision.
+std::int64_t store_at_rest(const RealStore& store, const std::string& key,
+                           const std::string& value);
 
 // Flips the lowest bit, in each copy of `bytes`: free pages may hold older ones. Throws Error if
 // there is none.

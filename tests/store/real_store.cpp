@@ -148,12 +148,15 @@ void await(const std::function<bool()>& condition, std::source_location caller) 
   run_until(loop, condition, caller);
 }
 
-void run_until(io::Loop& loop, const std::function<bool()>& condition, std::source_location caller) {
+void run_until(io::Loop& loop, const std::function<bool()>& condition,
+               std::source_location caller) {
   const Time give_up = io::Loop::now() + kPatience;
   io::Timer pause(loop, [&](Time) { loop.stop(); });
   while (!condition()) {
     if (io::Loop::now() > give_up) {
-throw Error("{}:{}: what the test waited for did not happen", caller.file_name(), caller.line());}
+      throw Error("{}:{}: what the test waited for did not happen", caller.file_name(),
+                  caller.line());
+    }
     pause.set(io::Loop::now() + 10ms);
     loop.run();
   }

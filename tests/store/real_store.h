@@ -47,7 +47,8 @@ class RealStore {
   // `host` is any small number.
   void move(std::size_t member, std::uint32_t host);
 
-  // Patiently, so that a member which is merely short of processors is not taken for one that is down.
+  // Patiently, so that a member which is merely short of processors is not taken for one that is
+  // down.
   std::vector<MemberHealth> probe() const { return probe_members(config_, 5s); }
   std::size_t leader() const;
   pid_t etcd_pid(std::size_t member) const;
@@ -70,8 +71,10 @@ class RealStore {
 pid_t child_of(pid_t parent);
 
 // These throw if `condition` does not come to hold.
-void await(const std::function<bool()>& condition, std::source_location caller = std::source_location::current());
-void run_until(io::Loop& loop, const std::function<bool()>& condition, std::source_location caller = std::source_location::current());
+void await(const std::function<bool()>& condition,
+           std::source_location caller = std::source_location::current());
+void run_until(io::Loop& loop, const std::function<bool()>& condition,
+               std::source_location caller = std::source_location::current());
 
 Title make_title(std::uint64_t id, std::string name);
 

@@ -119,7 +119,9 @@ TEST_F(Upkeep, ANodeFollowsAllThreeMembersToNewAddresses) {
   store_.kill(0);  // a machine that is lost
   store_.wipe(0);
   store_.move(0, 10);
-  EXPECT_THAT([&] { store_.move(1, 11); }, testing::ThrowsMessage<Error>(testing::ContainsRegex("exited with 1: .*store:0 is down")));
+  EXPECT_THAT(
+      [&] { store_.move(1, 11); },
+      testing::ThrowsMessage<Error>(testing::ContainsRegex("exited with 1: .*store:0 is down")));
   store_.start_all();
   store_.move(1, 11);  // one that runs, and keeps its disk
   store_.await_log(1, "has been moved");

@@ -243,7 +243,8 @@ KeyCensus take_key_census(const cluster::Cluster& cluster) {
     }
     store::StoreConfig config = cluster::store_config(cluster);
     config.secret = keys.derive("store");
-    const std::vector<store::MemberHealth> members = store::find_members(config, cluster::kTimeToAnswer);
+    const std::vector<store::MemberHealth> members =
+        store::find_members(config, cluster::kTimeToAnswer);
     for (const Node& node : cluster.all(Role::kStore)) {
       const store::MemberHealth& member = members[node.name.id];
       if (member.answers || member.guard) names.insert(node.name.to_string());
