@@ -1,8 +1,8 @@
 JOBS ?= $(shell nproc)
 HALF_THE_JOBS = $(shell echo $$((($(JOBS) + 1) / 2)))
-# A test that keeps time takes about one core on average, and several in bursts. So three cores in
-# eight are left free, and on two cores such a test runs alone.
-TIMED_JOBS = $(shell echo $$(($(JOBS) > 1 ? $(JOBS) * 5 / 8 : 1)))
+# A test that keeps time takes about one core on average, and several in bursts. A node that waits
+# for a core refuses viewers, so half of the cores are left free, and on two such a test runs alone.
+TIMED_JOBS = $(shell echo $$(($(JOBS) > 1 ? $(JOBS) / 2 : 1)))
 FUZZ_SECONDS ?= 300
 SINCE ?= HEAD
 SANITIZED := build-address build-thread

@@ -42,7 +42,7 @@ foreach(suite IN LISTS suites)
     set(cost 1000)
     set(shares 1)
   elseif(name STREQUAL "run")  # each test starts ten nodes or more
-    set(cores 2)
+    set(cores 4)
     set(cost 500)
   endif()
   kvod_end_to_end_test(${name} ${suite} LABEL ${label} CORES ${cores} COST ${cost} SHARES ${shares})

@@ -144,7 +144,11 @@ class Cluster:
         return next(status for status in nodes if status["node"] == node)
 
     def wait_until_healthy(self) -> None:
-        wait_until(lambda: bool(self.json("status", expect=None)["healthy"]))
+        try:
+            wait_until(lambda: bool(self.json("status", expect=None)["healthy"]))
+        except AssertionError as failure:
+            failure.add_note(self.kvod("status", expect=None).stdout)
+            raise
 
     def pid(self, node: str) -> int:
         return int(Path(self.nodes[node]["pid_file"]).read_text())
