@@ -1,1 +1,1 @@
-kvod_library(recording USES kvod_replication)
+kvod_library(recording USES kvod_replication TEST_USES kvod_cluster)

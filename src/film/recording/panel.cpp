@@ -37,10 +37,12 @@ Panel::Sighting Panel::look(BlockIndex block) {
   const std::size_t majority = majority_of(threads_.size());
   std::size_t answers = 0;
   std::size_t holders = 0;
-  ask(request, [&](std::size_t /*voter*/, const Reply& reply) {
-    sighting.chosen_until = std::max(sighting.chosen_until, reply.chosen_until());
-    if (reply.verdict() == Reply::CHOSEN && ++holders == majority) {
-      sighting.cursor = reply.chunk().cursor();
+  ask(request, [&](std::size_t /*voter*/, const std::optional<Reply>& reply) {
+    // A dead voter fails sooner than the others answer, so it must not count toward the majority.
+    if (!reply) return false;
+    sighting.chosen_until = std::max(sighting.chosen_until, reply->chosen_until());
+    if (reply->verdict() == Reply::CHOSEN && ++holders == majority) {
+      sighting.cursor = reply->chunk().cursor();
     }
     return ++answers >= majority;
   });
@@ -53,8 +55,8 @@ std::optional<Cursor> Panel::propose(BlockIndex block, const Chunk& chunk) {
   Proposal proposal(block, threads_.size(), ballot, chunk);
   for (bool moves = true; moves && proposal.state() == Proposal::State::kOpen;) {
     moves = ask(proposal.request(),
-                [&, asked = proposal.request().kind()](std::size_t voter, const Reply& reply) {
-                  return proposal.hear(voter, asked, reply);
+                [&, asked = proposal.request().kind()](std::size_t voter, const auto& reply) {
+                  return proposal.hear(voter, asked, reply.value_or(Reply()));
                 });
   }
   beaten_ = {block, proposal.highest_ballot()};
@@ -102,7 +104,7 @@ void Panel::serve(std::size_t voter, ServerId id, std::optional<RemoteLog>& log,
                                         log ? log->why_unanswered() : "is not in the cluster file");
     }
     if (request != current_) continue;
-    replies_.emplace_back(voter, std::move(reply).value_or(Reply()));
+    replies_.emplace_back(voter, std::move(reply));
     changed_.notify_all();
   }
 }

@@ -35,8 +35,8 @@ class Panel {
 
  private:
   using RequestRef = std::shared_ptr<const Request>;
-  // Returns whether it has heard enough.
-  using Listener = std::function<bool(std::size_t voter, const Reply&)>;
+  // Returns whether it has heard enough. A voter that has failed to answer has no reply.
+  using Listener = std::function<bool(std::size_t voter, const std::optional<Reply>&)>;
   struct Voter {
     std::deque<RequestRef> waiting;
     std::string absence;
@@ -52,7 +52,7 @@ class Panel {
   mutable std::mutex mutex_;                     // guards the next three
   std::vector<Voter> voters_;
   RequestRef current_;
-  std::deque<std::pair<std::size_t, Reply>> replies_;  // to that request
+  std::deque<std::pair<std::size_t, std::optional<Reply>>> replies_;  // to that request
   std::condition_variable_any changed_;
   std::vector<std::jthread> threads_;  // last, so that they end first
 };
