@@ -9,6 +9,9 @@ set(untimed architecture audit_checks audit_households captions check damaged_ma
 # These run several clusters at once, or a crowd. Their tests may share one run, so they stay whole.
 set(wide hosts storm)
 
+# These have a live feed, which does not wait for a recorder that is short of cores.
+set(live capture capture_orders dash_live)
+
 # A file is split into shares that run side by side, and the longest shares start first.
 set(share_s 120)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS times.txt)
@@ -44,6 +47,9 @@ foreach(suite IN LISTS suites)
   elseif(name STREQUAL "run")  # each test starts ten nodes or more
     set(cores 4)
     set(cost 500)
+  elseif(name IN_LIST live)
+    set(cores 2)
+    set(cost 250)
   endif()
   kvod_end_to_end_test(${name} ${suite} LABEL ${label} CORES ${cores} COST ${cost} SHARES ${shares})
 endforeach()
