@@ -179,6 +179,14 @@ TEST_F(CatalogTest, ATitleIsNotPublishedIntoAStoreThatWasEmptiedSinceItWasAnnoun
   EXPECT_THAT(catalog_.read().titles(), SizeIs(0));
 }
 
+TEST_F(CatalogTest, ARecordingIsListedOnlyInAStoreThatHasItsOrder) {
+  EXPECT_THROW(catalog_.publish(make_title(1, "News"), "order"), Error);
+  EXPECT_THAT(catalog_.read().titles(), SizeIs(0));
+  Client(store_.config(), kPatience).commit({put("order", "record it")});
+  catalog_.publish(make_title(1, "News"), "order");
+  EXPECT_THAT(catalog_.read().titles(), SizeIs(1));
+}
+
 TEST_F(CatalogTest, PinsOfALaterVersionAreNotOverwritten) {
   Client client(store_.config(), kPatience);
   const std::string later = "\x7f\x78\x3b\xf6\x7d";  // that version, and its checksum

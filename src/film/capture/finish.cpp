@@ -133,7 +133,7 @@ bool list_live_edition(const Order& order, const Site& site) {
   for (const store::Film& film : catalog.find_films({order.film_id()})) {
     if (film.has_id(order.film_id())) title.film_id = store::distinct_id(order.film_id(), title.id);
   }
-  catalog.publish(title);
+  catalog.publish(title, Orders::key_of(order.id()));
   return true;
 }
 

@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kPatience = std::chrono::seconds(10);
 
-std::string key_of(std::uint64_t id) { return fmt::format("{}{:x}", store::keys::kCaptures, id); }
-
 Order decode(std::string_view value) {
   Order order;
   store::parse_into(order, value);
@@ -82,6 +80,10 @@ Orders::Orders(const store::StoreConfig& config, std::stop_token stop)
     : client_(std::make_unique<store::Client>(config, kPatience, std::move(stop))) {}
 
 Orders::~Orders() = default;
+
+std::string Orders::key_of(std::uint64_t id) {
+  return fmt::format("{}{:x}", store::keys::kCaptures, id);
+}
 
 std::vector<Order> Orders::read(const std::function<void(const std::string&)>& unreadable) {
   std::vector<Order> orders;

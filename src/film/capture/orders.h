@@ -39,6 +39,8 @@ class Orders {
   explicit Orders(const store::StoreConfig& config, std::stop_token stop = {});
   ~Orders();
 
+  static std::string key_of(std::uint64_t id);  // in the store
+
   // One that cannot be read is left out, and `unreadable` is told why.
   std::vector<Order> read(const std::function<void(const std::string&)>& unreadable);
   void add(const Order& order);

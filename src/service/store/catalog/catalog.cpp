@@ -135,7 +135,7 @@ std::uint64_t Catalog::checksum_of_poster(std::string_view jpeg) {
   return jpeg.empty() ? 0 : XXH3_64bits(jpeg.data(), jpeg.size()) | 1;
 }
 
-void Catalog::publish(std::span<const Title> titles) {
+void Catalog::publish(std::span<const Title> titles, std::string_view required_key) {
   Batches batches(*client_);
   for (const Title& title : titles) {
     check_name(title.name);
@@ -143,6 +143,7 @@ void Catalog::publish(std::span<const Title> titles) {
     Entries entries = index_of(film);
     entries.emplace(keys::film(film.key), encode(film));
     std::vector conditions(1, is_absent(keys::purged(title.id)));
+    if (!required_key.empty()) conditions.push_back(exists(required_key));
     std::vector<Json> puts;
     std::size_t bytes = 0;
     for (const auto& [key, value] : entries) {

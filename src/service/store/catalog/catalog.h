@@ -41,9 +41,12 @@ class Catalog {
   ~Catalog();
 
   // Lists each title as a film of its own, whole or not at all. Throws Error if another film has
-  // its name or id. Publishing the same title again is harmless.
-  void publish(const Title& title) { publish({&title, 1}); }
-  void publish(std::span<const Title> titles);
+  // its name or id. Publishing the same title again is harmless. A request may reach a store that
+  // was emptied meanwhile, so with a `required_key`, nothing is listed in a store that lacks it.
+  void publish(const Title& title, std::string_view required_key = {}) {
+    publish({&title, 1}, required_key);
+  }
+  void publish(std::span<const Title> titles, std::string_view required_key = {});
 
   // Throws Error while the store has lost its catalog, or is half restored. It first gives these
   // nodes time to say what they remember.
