@@ -48,4 +48,3 @@ for two such pictures with x264's settings. HEVC needs only one, and with the la
 - HDR10+ is lost in an encoding or a shrunken scan picture, and Dolby Vision always.
 - H.264 has no such flag, so H.264 in 4K still starts inside a group with uncompressed pictures, of 12 MB each.
 - A recording is always H.264.
-- Renditions would let one film serve old and new boxes. `Asset` already holds the rate and the pictures' traits, so an edition needs only a list of them.

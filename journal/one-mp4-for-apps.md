@@ -26,7 +26,7 @@ Times are the film's own, in ticks of which a frame has a whole number, with neg
 - **Each `cenc` sample has a random IV.** A block's number would not do: editions, tracks, trick play and slates all share the film's key.
 - **No ClearKey licence for a vendor's key**, unless its file names ClearKey. Otherwise any subscriber could ask the gateway for a studio's key.
 - **The box refuses**, and not each protocol. A gateway's own copy of the catalog may be old or missing, so the access node says that a film is protected, and a box whose owner passes film on in the clear goes no further. That also comes before any admission, so the refusal displaces nobody.
-- **A segment's name has a checksum of the keys' ids.** A player that comes back after a change of keys gets a 403, and not noise.
+- **A segment's name has a hash of the keys.** Their ids alone would not do: a tester corrected a key under its old id, and new viewers got the cache's old ciphertext. A player that comes back after a change of keys gets a 403, and not noise.
 - The vendors' headers lie in the catalog, which at 12 KB for each of 60,000 films would be 700 MB on every node. As attachments they would cost nothing there, but no protected film could resume while the store is down. We chose the resume.
 
 ## Wrong guesses

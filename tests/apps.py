@@ -62,13 +62,13 @@ class Manifest:
     def get(self, name):
         return fetch(urllib.parse.urljoin(self.url, name))
 
-    def names(self, track, segments):
-        template = self.sets[track].find("{*}SegmentTemplate")
+    def names(self, track, segments, variant=0):
+        template = self.sets[track].findall(".//{*}SegmentTemplate")[variant]
         return [template.get("initialization"),
                 *(template.get("media").replace("$Number$", str(each)) for each in segments)]
 
-    def save(self, file, track, segments):
-        answers = [self.get(name) for name in self.names(track, segments)]
+    def save(self, file, track, segments, variant=0):
+        answers = [self.get(name) for name in self.names(track, segments, variant)]
         assert {status for status, _ in answers} == {200}, [body[:100] for _, body in answers]
         file.write_bytes(b"".join(body for _, body in answers))
         return file

@@ -202,7 +202,8 @@ NOTE_PICTURES = f"""
     // No script may read a protected picture, so only `pause_and_look` checks those.
     if (video.mediaKeys) return seen.push(Array(2).fill(Math.round(mediaTime * {FPS})));
     const picture = new VideoFrame(video);
-    row.drawImage(picture, 0, 340, 640, 4, 0, 0, {BITS}, 1);
+    const scale = picture.displayWidth / 640;
+    row.drawImage(picture, 0, 340 * scale, 640 * scale, 4 * scale, 0, 0, {BITS}, 1);
     const cells = row.getImageData(0, 0, {BITS}, 1).data.filter((_, n) => n % 4 === 0);
     seen.push([[...cells].reduce((sum, cell, bit) => sum | (cell > 127) << bit, 0),
                Math.round(picture.timestamp / 1e6 * {FPS})]);

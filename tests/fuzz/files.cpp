@@ -6,6 +6,7 @@
 #include "base/core/error.h"
 #include "client/gateway/hls/cmaf.h"
 #include "client/gateway/hls/cmcd.h"
+#include "client/gateway/hls/playlist.h"
 #include "client/gateway/pass.h"
 #include "client/gateway/rtsp/message.h"
 #include "client/gateway/url.h"
@@ -199,6 +200,14 @@ bool hls_request(Dice& dice) {
   const gateway::Pass pass = gateway::Pass::parse(folder, keys).value_or(issued);
   ensure(pass.grant == issued.grant && pass.token.claim == issued.token.claim,
          "a pass cannot be altered");
+
+  std::string name = "cmaf7_v2_key-17.m4s";
+  mutate_text(dice, name);
+  if (const auto resource = gateway::hls::Resource::parse(name)) {
+    ensure(
+        resource->variant >= 0 && gateway::hls::Resource::parse(resource->file_name()) == resource,
+        "a resource keeps its meaning");
+  }
 
   std::string cmcd = R"(bl=(21300;v 900;a),bs,cid="a\",b",ot=av,v=2)";
   do {

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/core/error.h"
+#include "film/ingest/plan/ladder.h"
 #include "film/ingest/read/caption_reader.h"
 #include "film/ingest/read/channel_meter.h"
 #include "film/ingest/read/cues.h"
@@ -99,6 +100,21 @@ bool closed_captions(Dice& dice) {
   mutate_text(dice, damaged);
   ensure(media::cues_between(damaged, 2, 6).size() <= damaged.size(), "no cue is made up");
   return webvtt != "WEBVTT\n";
+}
+
+bool ladder_option(Dice& dice) try {
+  std::string text = "1080p:5000,360p:700,720p:2200";
+  mutate_text(dice, text);
+  const store::Ladder ladder = ingest::parse_ladder(text);
+  ensure(ladder.size() <= Title::kMostRenditions, "a ladder fits its datagrams");
+  std::uint64_t above_kbps = UINT64_MAX;
+  for (const auto [lines, kbps] : ladder) {
+    ensure(lines > 0 && lines <= 1080 && kbps > 0 && kbps < std::exchange(above_kbps, kbps),
+           "a ladder descends from HD");
+  }
+  return true;
+} catch (const UsageError&) {
+  return false;
 }
 
 }  // namespace kvod::fuzz

@@ -21,6 +21,7 @@ bool asset_file(Dice& dice);
 bool transport_stream(Dice& dice);
 bool master_header(Dice& dice);
 bool closed_captions(Dice& dice);
+bool ladder_option(Dice& dice);
 bool cpix_file(Dice& dice);
 bool slice_headers(Dice& dice);
 bool backup_file(Dice& dice);
@@ -49,6 +50,7 @@ inline constexpr std::array kTargets{
     Target{"transport_stream", transport_stream, 1500},
     Target{"master_header", master_header, 20'000},
     Target{"closed_captions", closed_captions, 2000},
+    Target{"ladder_option", ladder_option, 10'000},
     Target{"cpix_file", cpix_file, 10'000},
     Target{"slice_headers", slice_headers, 10'000},
     Target{"backup_file", backup_file, 300},

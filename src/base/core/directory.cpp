@@ -25,6 +25,7 @@ void Directory::put(Title title) {
   Title& entry = titles_[title.id];  // in place: sessions point at it
   unlist(entry);
   entry = std::move(title);
+  if (entry.is_rendition()) return;
   if (!entry.retired) by_name_[entry.name] = entry.id;
   by_film_.emplace(entry.film_key(), entry.id);
   by_canonical_name_.emplace(canonical(entry.name), entry.id);
@@ -50,6 +51,11 @@ void Directory::unlist(const Title& title) {
 const Title* Directory::find(TitleId id) const {
   const auto found = titles_.find(id);
   return found == titles_.end() ? nullptr : &found->second;
+}
+
+TitleId Directory::edition_of(TitleId asset) const {
+  const Title* title = find(asset);
+  return title == nullptr ? asset : title->edition_id();
 }
 
 // The very spelling comes first, since an old catalog may have a title under each of two.
@@ -112,6 +118,11 @@ std::vector<ServerId> Directory::copies_of(TitleId id) const {
     if (inventory->films.contains(id) && servers.contains(server)) stocked.push_back(server);
   }
   return stocked;
+}
+
+bool Directory::lacks_an_asset_of(const Title& edition) const {
+  return std::ranges::any_of(edition.assets_of_edition(),
+                             [this](TitleId asset) { return copies_of(asset).empty(); });
 }
 
 double Directory::load_of(TitleId id) const {

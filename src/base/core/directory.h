@@ -29,12 +29,13 @@ class Directory {
   void put(Title title);
   void erase(TitleId id);
   const Title* find(TitleId id) const;
-  // Names are found in any Unicode normal form.
+  TitleId edition_of(TitleId asset) const;  // the asset itself, if it is not listed
+  // Names are found in any Unicode normal form. A name or a film leads only to main assets.
   const Title* find(std::string_view name) const;                    // never a retired one
   std::vector<const Title*> all_named(std::string_view name) const;  // the retired ones last
   const Title* current_edition(FilmKey film) const;  // the one on view, or else the last that was
   const Title* find_by_viewings(FilmKey film) const { return current_edition(film); }
-  const std::unordered_map<TitleId, Title>& titles() const { return titles_; }
+  const std::unordered_map<TitleId, Title>& titles() const { return titles_; }  // every asset
   std::vector<Title> on_offer() const;  // those that are not retired, in order of name
 
   // Who serves a title now, best first: the servers that have it, up to the number that it should
@@ -49,6 +50,8 @@ class Directory {
   std::vector<ServerId> keepers(TitleId id) const;
   // The servers that say that they have it whole, in order of id.
   std::vector<ServerId> copies_of(TitleId id) const;
+  // Whether no server has the edition's main asset, or none has one of its renditions.
+  bool lacks_an_asset_of(const Title& edition) const;
   // How much of the cluster the title takes, in whole servers.
   double load_of(TitleId id) const;
 

@@ -42,6 +42,12 @@ struct Cadence {
   int blocks_nearest_a_second() const {
     return std::max(1, static_cast<int>(std::lround(1 / block_length())));
   }
+  // A segment of HLS or DASH is about a second. A box has only 2 s in hand, so with longer ones a
+  // player would have nothing in reserve.
+  BlockIndex blocks_in_segment() const {
+    constexpr Seconds kShortestSegment = 0.9;
+    return static_cast<BlockIndex>(std::ceil(kShortestSegment / block_length()));
+  }
   Seconds start_of(BlockIndex block) const { return time_of(first_frame(block)); }
 
   bool operator==(const Cadence&) const = default;

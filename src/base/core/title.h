@@ -42,10 +42,24 @@ struct LicenceWindow {
   bool operator==(const LicenceWindow&) const = default;
 };
 
-// One edition of a film, as the catalog lists it. The id and the media are the edition's own. The
-// name, rights, window and copies are the film's, and so the same in all its editions.
+// One asset of an edition that has renditions. All of them have the same timeline and the same
+// sound, so a player may go from one to another at any block: see journal/renditions.md.
+struct Variant {
+  TitleId id{};
+  std::uint32_t rate_kbps = 0;  // as in Title, like the last two
+  std::uint32_t peak_kbps = 0;  // of its largest segment
+  VideoTraits video;
+  Rate rate = kOneStream;
+
+  bool operator==(const Variant&) const = default;
+};
+
+// One asset of a film, as the catalog lists it. The id, key, rate and pictures are the asset's own.
+// The name, rights, window and copies are the film's, and so the same in all its editions.
 struct Title {
   static constexpr std::size_t kUsualCopies = 3;  // and the fewest
+  // So that their descriptions fit in one datagram to a box, and their keys in another.
+  static constexpr std::size_t kMostRenditions = 6;
   // How far a title's busy scenes may run ahead of its rate: journal/a-rate-for-each-title.md.
   static constexpr Seconds kMostBorrowed = 0.5;
 
@@ -71,12 +85,41 @@ struct Title {
   std::optional<Protection> protection;    // the film's, so the same in all its editions
   std::uint32_t rate_kbps = 0;             // the same as ingest measured it, or else 0
   VideoTraits video;
+  // If its edition has renditions: the main asset, and then those from the best to the least.
+  std::vector<Variant> variants;
 
   // The catalog keeps kbit/s, since an operator may change the size of a stream. Leases count in
   // thousandths of a stream, and a box takes no title for less than a hundredth.
   void count_in_streams_of(double stream_kbps) {
     if (rate_kbps == 0) return;
-    rate = from_streams(std::max(10.0, std::ceil(1000.0 * rate_kbps / stream_kbps)) / 1000);
+    const auto in_streams = [stream_kbps](std::uint32_t kbps) {
+      return from_streams(std::max(10.0, std::ceil(1000.0 * kbps / stream_kbps)) / 1000);
+    };
+    rate = in_streams(rate_kbps);
+    for (Variant& variant : variants) variant.rate = in_streams(variant.rate_kbps);
+  }
+
+  // An edition is known by its main asset. Grants, attachments and commands all name that one.
+  TitleId edition_id() const { return variants.empty() ? id : variants.front().id; }
+  bool is_rendition() const { return id != edition_id(); }
+  const Variant* find_variant(TitleId asset) const {
+    const auto found = std::ranges::find(variants, asset, &Variant::id);
+    return found == variants.end() ? nullptr : &*found;
+  }
+  bool shares_edition_with(TitleId asset) const {
+    return asset == id || find_variant(asset) != nullptr;
+  }
+  std::vector<TitleId> assets_of_edition() const {
+    std::vector<TitleId> assets(std::max<std::size_t>(1, variants.size()), id);
+    std::ranges::transform(variants, assets.begin(), &Variant::id);
+    return assets;
+  }
+  // The key is left as it was.
+  void become(const Variant& variant) {
+    id = variant.id;
+    rate = variant.rate;
+    rate_kbps = variant.rate_kbps;
+    video = variant.video;
   }
 
   AudioTraits audio(std::size_t track) const {

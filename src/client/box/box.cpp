@@ -32,7 +32,31 @@ Options checked(Options options) {
   return options;
 }
 
-Title title_of(const wire::Description& description) {
+// The box's memory is divided by it.
+Rate described_rate(float streams) {
+  constexpr double kLeastStreams = 0.01;
+  constexpr double kMostStreams = 100;
+  return streams > 0 ? from_streams(std::clamp<double>(streams, kLeastStreams, kMostStreams))
+                     : kOneStream;
+}
+
+// The node has named the best asset that the box can decode. The box steps down from there until
+// its line is fast enough.
+void read_variants(const wire::Description& description, std::uint32_t line_kbps, Title& title) {
+  bool is_too_fast = false;
+  for (const wire::Description::Variant& described : description.variants()) {
+    const Variant& variant =
+        title.variants.emplace_back(Variant{.id = TitleId{described.id()},
+                                            .peak_kbps = described.peak_kbps(),
+                                            .video = VideoTraits::read(described.video()),
+                                            .rate = described_rate(described.rate_streams())});
+    if (is_too_fast) title.become(variant);
+    is_too_fast =
+        variant.id == title.id && line_kbps > 0 && line_kbps < described.least_line_kbps();
+  }
+}
+
+Title title_of(const wire::Description& description, std::uint32_t line_kbps) {
   Title title{
       .id = TitleId{description.id()},
       .name = description.title(),
@@ -46,16 +70,11 @@ Title title_of(const wire::Description& description) {
   title.video = VideoTraits::read(description.video());
   title.retired = description.retired();
   if (description.is_protected()) title.protection.emplace();
-  if (description.rate_streams() > 0) {
-    // The box's memory is divided by it.
-    constexpr double kLeastStreams = 0.01;
-    constexpr double kMostStreams = 100;
-    title.rate =
-        from_streams(std::clamp<double>(description.rate_streams(), kLeastStreams, kMostStreams));
-  }
+  title.rate = described_rate(description.rate_streams());
   for (const wire::Description::Audio& track : description.audio_traits()) {
     title.audio_traits.push_back(AudioTraits::read(track));
   }
+  read_variants(description, line_kbps, title);
   return title;
 }
 
@@ -246,7 +265,7 @@ class Box::Impl {
     if (!description.refusal().empty()) {
       return refuse(now, refusal_of(description.refusal_code()), description.refusal());
     }
-    Title title = title_of(description);
+    Title title = title_of(description, options_.line_kbps);
     if (!title.timeline.is_sound()) return refuse(now, Refusal::kNoSuchTitle, "no such title");
     if (title.protection && options_.passes_film_on_clear) {
       return refuse(now, Refusal::kNotAllowed, Protection::kOnlyEncrypted);
@@ -258,7 +277,7 @@ class Box::Impl {
     setup.opened_at = opened_at_;
     if (saves_earlier()) setup.last_save_id = earlier_.back().last_id();
     if (reopening_.title != TitleId{}) {
-      if (setup.title.id != reopening_.title) return;
+      if (!setup.title.shares_edition_with(reopening_.title)) return;
       setup.ticket = reopening_.grant;
     }
     inquiry_.reset();
@@ -340,6 +359,7 @@ void Box::player_reported(PlayerFigures figures) {
 void Box::discard_film() {
   if (impl_->playback()) impl_->playback()->discard_film();
 }
+void Box::switch_to(Time now, TitleId asset) { impl_->control(&Playback::switch_to, now, asset); }
 void Box::close(Time now, CloseReason reason) { impl_->close(now, reason); }
 
 void Box::scan(Time now, int speed) {

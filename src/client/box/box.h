@@ -159,6 +159,9 @@ class Box final : public wire::Endpoint {
   // Forgets the film that it holds, for an owner that took the bytes from `inspect` and has lost
   // them.
   void discard_film();
+  // Pauses, and goes on with another of Title::variants in the same session, which is never
+  // refused. Play or a jump then brings that asset's film.
+  void switch_to(Time now, TitleId asset);
 
   State state() const;
   bool command_waits() const;

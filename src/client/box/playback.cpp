@@ -233,6 +233,9 @@ void Playback::admit(Time now, const wire::Status& status) {
   give_up_at_ = kNever;
   refusal_.reset();
   std::ranges::copy(status.key(), title_.key.begin());
+  for (const std::string& key : status.variant_keys()) {
+    if (key.size() == sizeof(Key)) std::ranges::copy(key, variant_keys_.emplace_back().begin());
+  }
   observer_.granted(now, ticket_);
   tell_of_live_edge(now);
   observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
@@ -241,6 +244,19 @@ void Playback::admit(Time now, const wire::Status& status) {
   playout_.expect_picture(now);
   pressed_at_ = now;
   for (const wire::BlockRef& block : std::exchange(sealed_, {})) keep(now, block);
+}
+
+// Even a box that was paused makes a new command, by which the node tells its Want from older ones.
+void Playback::switch_to(Time now, TitleId asset) {
+  const Variant* variant = title_.find_variant(asset);
+  if (variant == nullptr || asset == title_.id || variant_keys_.size() != title_.variants.size()) {
+    return;
+  }
+  pause(now);
+  current_number_ = demand(now);
+  title_.become(*variant);
+  title_.key = variant_keys_[variant - title_.variants.data()];
+  buffer_ = ClientBuffer(title_.timeline, memory_for(title_, options_));
 }
 
 void Playback::end() {
@@ -314,6 +330,7 @@ void Playback::keep(Time now, const wire::BlockRef& block) {
     if (sealed_.size() < kMaxSealed) sealed_.push_back(block);
     return;
   }
+  if (block->name().title != title_.id) return;  // it was begun before a switch
   // A block that is late must not be presented as if it had been here in time.
   catch_up(now);
 

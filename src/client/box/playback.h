@@ -54,6 +54,7 @@ class Playback {
   void player_plays(Time now);
   void player_reported(PlayerFigures figures) { player_figures_ = figures; }
   void discard_film() { buffer_.clear(); }
+  void switch_to(Time now, TitleId asset);
   void close(Time now, CloseReason reason);
   // Ends the session, or its opening, if that is a refusal that does. Returns whether it is.
   bool stop(Time now, wire::RefusalCode code, const std::string& text);
@@ -172,6 +173,7 @@ class Playback {
   std::vector<Node> unasked_;  // a resume counts as refused once every node has had its turn
   std::optional<Inquiry::Failure> refusal_;  // the first
   std::vector<FrameIndex> bookmarks_;
+  std::vector<Key> variant_keys_;
   std::vector<wire::BlockRef> sealed_;  // came before the key
 
   std::uint32_t commands_ = 0;  // as the viewer counts them

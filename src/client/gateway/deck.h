@@ -42,7 +42,11 @@ class Deck {
     FrameIndex frames_watched;
     std::uint32_t stalls;
   };
-  using Call = std::variant<Signal, Reached, Showing, Delivered, PlayerReported, box::CloseReason>;
+  struct SwitchTo {
+    TitleId asset;
+  };
+  using Call =
+      std::variant<Signal, SwitchTo, Reached, Showing, Delivered, PlayerReported, box::CloseReason>;
 
   static void apply(Time now, const Call& call, box::Box& box);
 

@@ -126,11 +126,12 @@ std::optional<Title> Library::find_retired(std::string_view name) const {
 }
 
 Title Library::complete(Title title) const {
-  if (const std::optional<Title> listed = find(title.id)) {
+  if (const std::optional<Title> listed = find(title.edition_id())) {
     if (listed->protection) title.protection = listed->protection;
     title.subtitles = listed->subtitles;
     title.captions = listed->captions;
-    title.rate_kbps = listed->rate_kbps;
+    const Variant* own = listed->find_variant(title.id);
+    title.rate_kbps = own != nullptr ? own->rate_kbps : listed->rate_kbps;
   }
   return title;
 }

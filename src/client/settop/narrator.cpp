@@ -44,6 +44,7 @@ std::optional<BlockIndex> Narrator::next_held(TitleId title, BlockIndex from) {
 }
 
 bool Narrator::inspect(const wire::BlockName& name, ByteView plaintext) {
+  if (const Variant* variant = title_.find_variant(name.title)) title_.become(*variant);
   if (store_ && name.track == wire::Track::kPlay) store_->take(title_, name.index, plaintext);
   return true;
 }

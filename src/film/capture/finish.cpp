@@ -163,7 +163,7 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
       orders.amend(order.id(), [&](Order& stored) { stored.add_final_ids(raw(whole.id)); });
       catalog.introduce(whole.id, live.film_key(), replace);
     };
-    ingest::publish(whole.id, order.film_id(), asset.path(), {}, list, catalog, site.cluster);
+    ingest::publish({{whole.id, asset.path()}}, order.film_id(), {}, list, catalog, site.cluster);
   }
   orders.amend(order.id(), [now = ms_of(site.date())](Order& stored) {
     if (!stored.has_finished_ms()) stored.set_finished_ms(now);

@@ -38,10 +38,12 @@ Title set_copies(const Destination& cluster, const std::string& name, std::size_
     if (!title) throw Error("the catalog has no title named '{}'", name);
     if (title->copies != copies) throw Error("\"{}\" was changed meanwhile", name);
     Directory directory = catalog.read_servers();
-    directory.put(*title);
-    const std::size_t made = directory.copies_of(title->id).size();
+    const auto count_copies = [&](TitleId asset) { return directory.copies_of(asset).size(); };
+    const TitleId scarcest = std::ranges::min(title->assets_of_edition(), {}, count_copies);
+    directory.put({.id = scarcest, .copies = copies});
+    const std::size_t made = count_copies(scarcest);
     if (made >= std::min(copies, cluster.servers)) return *title;
-    const std::vector<ServerId> servers = lacking(directory, title->id);
+    const std::vector<ServerId> servers = lacking(directory, scarcest);
     if (made == 0 || servers.empty()) {
       throw Error("\"{}\" has {} copies, and the rest wait until {}; see `kvod status`", name, made,
                   made == 0 ? "it is no longer lost" : "more servers can take one");

@@ -26,13 +26,15 @@ void require_its_packages_checksum(const Request& request, const Source& source)
   if (sidecar && !sidecar->movie_md5.empty()) require_checksum(source, sidecar->movie_md5);
 }
 
-Made make(const Request& request, const Limits& limits, const Source& source, TitleId id,
-          const ScratchFile& asset, const std::function<void(double)>& progress) {
+Made make(const Request& request, const Limits& limits, const store::Ladder& ladder,
+          const Source& source, TitleId id, const ScratchFile& asset,
+          const std::function<void(double)>& progress) {
   try {
     require_its_packages_checksum(request, source);
-    Made made = make_asset(source, id, limits, asset.path(), [&](Seconds done) {
+    const auto report = [&](Seconds done) {
       if (source.estimated_length) progress(std::min(1.0, done / *source.estimated_length));
-    });
+    };
+    Made made = make_asset(source, id, limits, asset.path(), report, ladder);
     require_unchanged(source);
     return made;
   } catch (const std::exception&) {
@@ -115,18 +117,22 @@ class Job {
   bool must_be_made_anew(const store::Film& film) {
     const store::Edition& edition = film.latest();
     const TitleId id = edition.asset.id;
-    if (!is_on_the_air(id, catalog_.read_servers(), cluster_.keys)) return true;
+    if (!assets_off_the_air(film.title(), catalog_.read_servers(), cluster_.keys).empty()) {
+      return true;
+    }
     if (!edition.subtitles.empty() && !catalog_.subtitles(id, 0)) return true;
     if (!submission_.replace) return false;
     if (request_.limits.choices != Choices{}) return true;
+    const store::Ladder ladder = request_.ladder.value_or(edition.ladder());
     const auto is_rejected_remake = [&](const auto& other) {
       return other.first != id && other.second.rolled_back &&
-             other.second.is_from(submission_.master);
+             other.second.is_from(submission_.master) &&
+             (ladder == edition.ladder() || ladder == other.second.ladder());
     };
     const Receipt then = Receipt::of(id, catalog_);
     return std::ranges::none_of(film.editions, is_rejected_remake) &&
            (edition.ingest_revision < kIngestRevision || then.keys != request_.mark_of_keys ||
-            then.stream_kbps > request_.limits.most_kbps());
+            then.stream_kbps > request_.limits.most_kbps() || ladder != edition.ladder());
   }
 
   // Decides again at the moment of writing, by the film as it is then.
@@ -162,6 +168,13 @@ class Job {
       if (std::exchange(receipt.stamp, stamp) != stamp) {
         catalog_.rewrite_receipt(id, receipt.encode());
       }
+    }
+    if (request_.ladder && *request_.ladder != film.latest().ladder() && film.is_on_view() &&
+        film.latest().is_from(submission_.master)) {
+      notes.push_back(fmt::format("it keeps the renditions that it has: {}",
+                                  submission_.replace
+                                      ? "an edition with those that were asked for was rolled back"
+                                      : "--replace makes those that were asked for"));
     }
     return {film.title(), Work::kAlreadyThere, std::move(notes)};
   }
@@ -203,12 +216,20 @@ class Job {
     }
 
     const ScratchFile asset;
-    Made made = make(request_, limits, source_, submission_.asset, asset, progress);
+    const store::Ladder ladder =
+        request_.ladder.value_or(old ? action.film.latest().ladder() : store::Ladder());
+    Made made = make(request_, limits, ladder, source_, submission_.asset, asset, progress);
     if (!require_unchanged(source_) && hash_master(source_.path) != submission_.master) {
       refuse_as_changed();
     }
     store::Edition edition = store::Edition::of(made.title, submission_.master);
     edition.ingest_revision = kIngestRevision;
+    std::vector<AssetFile> files{{submission_.asset, asset.path()}};
+    for (const auto& [listing, file] : made.renditions) {
+      edition.renditions.push_back(listing);
+      files.push_back({listing.asset.id, file.path()});
+    }
+    if (!ladder.empty()) edition.asset.peak_kbps = made.peak_kbps;
     if (old) {
       std::tie(edition.place_shift, edition.place_basis) =
           relate_places(action.film, edition.timeline.length(), kSameLength);
@@ -231,8 +252,8 @@ class Job {
     };
     const Receipt receipt{Receipt::stamp_of(source_), request_.mark_of_keys, limits.most_kbps(),
                           submission_.master};
-    publish(submission_.asset, submission_.claim(), asset.path(),
-            {made.subtitles, receipt.encode()}, list, catalog_, cluster_);
+    publish(files, submission_.claim(), {made.subtitles, receipt.encode()}, list, catalog_,
+            cluster_);
     std::ranges::move(notes, std::back_inserter(made.changes));
     return outcome_of(made);
   }
@@ -257,7 +278,8 @@ std::optional<Outcome> ingest(const Request& request, const std::function<void(d
   const Source source = probe(request.file);
   if (!request.destination) {
     request.submission.require_no_output_protection();
-    Made made = make(request, request.limits, source, TitleId{1}, ScratchFile(), progress);
+    Made made = make(request, request.limits, request.ladder.value_or(store::Ladder()), source,
+                     TitleId{1}, ScratchFile(), progress);
     made.title.name = request.submission.unshared_name();
     made.title.film_id = request.submission.claim();
     return outcome_of(made);

@@ -25,7 +25,8 @@ struct Request {
   std::optional<Destination> destination;  // without one, the asset is made and discarded
   std::string mark_of_keys;                // the destination's, by Receipt::mark_of
   std::optional<Seconds> shift_places;     // by which a new master's scenes come later
-  bool disks_gone = false;  // says the operator, of those that servers are waiting for
+  bool disks_gone = false;              // says the operator, of those that servers are waiting for
+  std::optional<store::Ladder> ladder;  // with none, a new edition has that of the one before
 };
 
 enum class Work { kCopied, kTranscoded, kAlreadyThere };

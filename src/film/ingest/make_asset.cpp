@@ -2,6 +2,7 @@
 
 #include <openssl/rand.h>
 
+#include "base/os/entropy.h"
 #include "base/os/write_error.h"
 #include "film/ingest/check.h"
 #include "film/ingest/plan/changes.h"
@@ -27,9 +28,16 @@ Share between(double from, double to, const Share& whole) {
   return [=](double share) { whole(std::lerp(from, to, share)); };
 }
 
-// Returns the asset's rate in kbit/s.
-std::uint32_t pack(const Film& film, const Recipe& recipe, const Title& title,
-                   const std::filesystem::path& asset, const Share& progress) {
+// An asset, and the recipe that it was made by.
+struct Attempt {
+  Made made;
+  Recipe recipe;
+};
+
+// It also measures the asset's rates.
+void pack(const Film& film, const Recipe& recipe, Made& made, const std::filesystem::path& asset,
+          const Share& progress) {
+  Title& title = made.title;
   Draft draft(recipe);
   Packer packer(title, recipe, recipe.most_kbps, std::bind_front(&Draft::add, &draft));
   Framer framer(film, recipe);
@@ -39,15 +47,15 @@ std::uint32_t pack(const Film& film, const Recipe& recipe, const Title& title,
   }
   const Timeline timeline = packer.finish();
   media::AssetWriter writer(asset, title.id, title.key);
-  const std::uint32_t kbps = draft.finish(std::bind_front(&media::AssetWriter::add, &writer),
-                                          between(kDrafted, kPacked, progress));
+  made.peak_kbps = draft.peak_kbps();
+  title.rate_kbps = draft.finish(std::bind_front(&media::AssetWriter::add, &writer),
+                                 between(kDrafted, kPacked, progress));
   writer.finish(timeline);
-  return kbps;
 }
 
 // Each try has a key of its own, so that no nonce is ever used twice.
-Made follow(const Film& film, const Recipe& recipe, TitleId id, const std::filesystem::path& asset,
-            const Share& progress) {
+Attempt follow(const Film& film, const Recipe& recipe, TitleId id,
+               const std::filesystem::path& asset, const Share& progress) {
   Made made{.title = {.id = id, .timeline = recipe.timeline},
             .changes = list_changes(film, recipe)};
   Title& title = made.title;
@@ -63,29 +71,54 @@ Made follow(const Film& film, const Recipe& recipe, TitleId id, const std::files
     made.subtitles.push_back(webvtt);
   }
   title.video = recipe.video();
-  title.rate_kbps = pack(film, recipe, title, asset, progress);
+  pack(film, recipe, made, asset, progress);
   check_asset(asset, title.key, film, recipe, between(kPacked, 1, progress));
-  return made;
+  return {std::move(made), recipe};
 }
 
-Made transcode(const Film& film, TitleId id, const Limits& limits,
+// `plan` is told the share of the pictures' rate to aim at.
+Attempt encode(const Film& film, TitleId id, const std::function<Recipe(double)>& plan,
                const std::filesystem::path& asset, const Share& progress) {
   try {
-    return follow(film, transcoding(film, limits, 1), id, asset, progress);
+    return follow(film, plan(1), id, asset, progress);
   } catch (const DoesNotFit&) {
-    return follow(film, transcoding(film, limits, kSecondTryShare), id, asset, progress);
+    return follow(film, plan(kSecondTryShare), id, asset, progress);
   }
 }
 
-Made copy_or_transcode(const Film& film, TitleId id, const Limits& limits,
-                       const std::filesystem::path& asset, const Share& progress) {
+Attempt copy_or_transcode(const Film& film, TitleId id, const Limits& limits,
+                          const std::filesystem::path& asset, const Share& progress) {
   try {
     return follow(film, copying(film, limits), id, asset, progress);
   } catch (const DoesNotFit& reason) {
-    Made made = transcode(film, id, limits, asset, progress);
-    made.why_transcoded = reason.what();
-    return made;
+    const auto plan = [&](double share) { return transcoding(film, limits, share); };
+    Attempt attempt = encode(film, id, plan, asset, progress);
+    attempt.made.why_transcoded = reason.what();
+    return attempt;
   }
+}
+
+void add_rendition(const Film& film, const Limits& limits, store::RenditionOrder order,
+                   Attempt& main, const Share& progress) {
+  const auto plan = [&](double share) {
+    return rendition_of(main.recipe, film, limits, static_cast<int>(order.lines), order.kbps,
+                        share);
+  };
+  const std::string name = fmt::format("rendition {}p:{}", order.lines, order.kbps);
+  Made::Rendition& rendition = main.made.renditions.emplace_back();
+  try {
+    const Made made =
+        encode(film, TitleId{os::fresh_seed() | 1}, plan, rendition.file.path(), progress).made;
+    const Title& title = made.title;
+    rendition.listing = {{title.id, title.key, title.rate_kbps, title.video, made.peak_kbps},
+                         order};
+  } catch (const Error& error) {
+    throw Error("{}: {}", name, error.what());
+  }
+  const store::Asset& asset = rendition.listing.asset;
+  main.made.changes.push_back(fmt::format(
+      "made {} at {}x{} and {} kbit/s{}", name, asset.video.width, asset.video.height,
+      asset.rate_kbps, asset.rate_kbps > order.kbps ? ", since its sound takes so much" : ""));
 }
 
 // An earlier release may have given the same master another rate, and gave interlaced pictures half
@@ -112,18 +145,28 @@ void keep_rate_of(const Limits::Forerunner& forerunner, Film& film) {
 }  // namespace
 
 Made make_asset(const Source& source, TitleId id, Limits limits, const std::filesystem::path& asset,
-                const Progress& progress) {
-  const Share share = [&](double done) { progress(done * source.estimated_length.value_or(0)); };
+                const Progress& progress, const store::Ladder& ladder) {
+  // It counts in assets, each of which is about as much work.
+  const Share share = [&](double done) {
+    progress(done / static_cast<double>(1 + ladder.size()) * source.estimated_length.value_or(0));
+  };
   limits.stream_kbps = std::min(limits.stream_kbps, std::floor(kMostKbps));
   limits.max_kbps = std::min(limits.most_kbps(), std::floor(kMostKbps));
   Survey found = survey(source, between(0, kSurveyed, share));
   Film film = find_film(found, limits.choices);
   if (limits.run_time) require_run_time(film, *limits.run_time);
   if (limits.forerunner) keep_rate_of(*limits.forerunner, film);
-  Made made = copy_or_transcode(film, id, limits, asset, share);
+  Attempt main = copy_or_transcode(film, id, limits, asset, share);
+  for (const store::RenditionOrder order : ladder) {
+    const auto done = static_cast<double>(1 + main.made.renditions.size());
+    add_rendition(film, limits, order, main, between(done, done + 1, share));
+  }
+  Made made = std::move(main.made);
   const Title& title = made.title;
-  if (!VideoSupport{}.lacks_for(title.video).empty() ||
-      title.rate_kbps > std::ceil(limits.stream_kbps)) {
+  const store::Asset least =
+      ladder.empty() ? store::Edition::of(title, 0).asset : made.renditions.back().listing.asset;
+  if (!VideoSupport{}.lacks_for(least.video).empty() ||
+      least.rate_kbps > std::ceil(limits.stream_kbps)) {
     made.changes.push_back(fmt::format(
         "it is {} at {}x{} in {} and {} kbit/s, which not every box or browser can play; "
         "--codec h264 makes it for all",

@@ -84,8 +84,6 @@ void place(TitleId title, const std::filesystem::path& asset, store::Catalog& ca
   await_record_on_a_disk(title, catalog);
 }
 
-}  // namespace
-
 bool is_on_the_air(TitleId title, const Directory& directory, const auth::Keys& keys) {
   replication::Peers peers(directory, keys);
   std::vector<ServerId> servers = directory.holders(title);
@@ -93,11 +91,21 @@ bool is_on_the_air(TitleId title, const Directory& directory, const auth::Keys& 
   return std::ranges::any_of(peers[servers], [&](auto* peer) { return peer->confirms(title); });
 }
 
+}  // namespace
+
+std::vector<TitleId> assets_off_the_air(const Title& edition, const Directory& directory,
+                                        const auth::Keys& keys) {
+  std::vector<TitleId> assets = edition.assets_of_edition();
+  std::erase_if(assets, [&](TitleId asset) { return is_on_the_air(asset, directory, keys); });
+  return assets;
+}
+
 void require_disks(TitleId title, const std::optional<Title>& old, store::Catalog& catalog,
                    const Destination& cluster) {
   const Directory directory = catalog.read_servers();
-  if (old && !is_on_the_air(old->id, directory, cluster.keys)) {
-    const std::vector<ServerId> servers = last_seen_on(old->id, catalog);
+  for (const TitleId lost :
+       old ? assets_off_the_air(*old, directory, cluster.keys) : std::vector<TitleId>()) {
+    const std::vector<ServerId> servers = last_seen_on(lost, catalog);
     if (!servers.empty()) refuse_for_disks("its copies lie on disks that are away", servers);
   }
   std::map<ServerId, store::DiskRecord> disks = catalog.read_disks();
@@ -114,17 +122,17 @@ void require_disks(TitleId title, const std::optional<Title>& old, store::Catalo
   }
 }
 
-void publish(TitleId id, const std::string& film_id, const std::filesystem::path& asset,
+void publish(const std::vector<AssetFile>& assets, const std::string& film_id,
              const store::Attachments& attachments, const std::function<void()>& list,
              store::Catalog& catalog, const Destination& cluster) {
-  catalog.announce(id, film_id);
+  for (const AssetFile& asset : assets) catalog.announce(asset.id, film_id);
   try {
-    catalog.attach(id, attachments);
-    place(id, asset, catalog, cluster);
+    catalog.attach(assets.at(0).id, attachments);
+    for (const auto& [id, path] : assets) place(id, path, catalog, cluster);
     list();
   } catch (const Error& failure) {
     try {
-      catalog.abandon(id);
+      for (const AssetFile& asset : assets) catalog.abandon(asset.id);
     } catch (const Error&) {
       throw Error("{}; its copies will be deleted once it is ingested again", failure.what());
     }

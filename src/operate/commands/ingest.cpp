@@ -11,6 +11,7 @@
 #include "base/os/apart.h"
 #include "base/os/write_error.h"
 #include "film/ingest/batch.h"
+#include "film/ingest/plan/ladder.h"
 #include "film/ingest/receipt.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/at_least.h"
@@ -36,6 +37,7 @@ struct IngestOptions {
   cluster::Budgets budgets;  // of a dry run
   Seconds longest_group = ingest::kLongestUsualBlock;
   ingest::Choices choices;
+  std::optional<store::Ladder> ladder;
   unsigned jobs = std::max(2U, std::thread::hardware_concurrency() / 8);
 };
 
@@ -135,6 +137,10 @@ std::vector<Turn> go_through(const std::vector<ingest::Delivery>& films,
 // done with it or dead, so that success means that all are published.
 void ingest_all(const IngestOptions& options, const cluster::Budgets& budgets,
                 const std::optional<ingest::Destination>& destination) {
+  if (options.ladder) {
+    ingest::require_within(budgets.max_bitrate_kbps.value_or(budgets.bitrate_kbps),
+                           *options.ladder);
+  }
   ingest::Deliveries found = ingest::find_films(options.paths);
   std::vector<ingest::Delivery>& films = found.films;
   if (std::ranges::count(films, "", &ingest::Delivery::fault) > 1) {
@@ -163,7 +169,8 @@ void ingest_all(const IngestOptions& options, const cluster::Budgets& budgets,
                                   .destination = destination,
                                   .mark_of_keys = mark_of_keys,
                                   .shift_places = options.shift_places,
-                                  .disks_gone = options.disks_gone},
+                                  .disks_gone = options.disks_gone,
+                                  .ladder = options.ladder},
                                  film, batch, options.json);
     if (std::fflush(stdout) != 0) os::cannot_write("standard output");
     return turn;
@@ -220,6 +227,10 @@ void add_ingest(CLI::App& app) {
       ->check(at_least(0) & CLI::Range(ingest::kShortestBlock, ingest::kLongestBlock))
       ->capture_default_str();
   add_choices(command, options->choices);
+  command.add_option_function<std::string>(
+      "--renditions",
+      [options](const std::string& text) { options->ladder = ingest::parse_ladder(text); },
+      "Also make these sizes and kbit/s in H.264, as in 720p:2200,360p:700; or none");
   command.add_flag("--json", options->json, "Print one JSON object for each file");
   command.add_option("--jobs", options->jobs, "Films to work on at once")
       ->check(CLI::Range(1, 256))

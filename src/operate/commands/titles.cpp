@@ -59,7 +59,8 @@ struct Copies {
     const Directory& directory = reports.directory;
     if (directory.find(title.id) == nullptr) return;  // just purged
     const std::vector<ServerId> whole = directory.copies_of(title.id);
-    (reports.is_complete ? lost : unknown) = whole.empty() && !title.retired;
+    const bool lacks = title.is_rendition() ? whole.empty() : directory.lacks_an_asset_of(title);
+    (reports.is_complete ? lost : unknown) = lacks && !title.retired;
     if (whole.empty()) return;
     for (const ServerId server : directory.holders(title.id)) serving.push_back(raw(server));
     under_way = std::ranges::count_if(directory.keepers(title.id), [&](ServerId keeper) {
@@ -121,6 +122,33 @@ const char* state_of(const Title& title, const Copies& copies) {
 
 OrderedJson describe_side(int pixels) { return pixels > 0 ? OrderedJson(pixels) : OrderedJson(); }
 
+// Each has all that its copies depend on.
+std::vector<Title> renditions_of(const Title& title) {
+  std::vector<Title> renditions;
+  for (const Variant& variant : title.variants) {
+    if (variant.id != title.id) renditions.emplace_back(title).become(variant);
+  }
+  return renditions;
+}
+
+OrderedJson describe_renditions(const Title& title, const CopyReports& reports) {
+  OrderedJson list = OrderedJson::array();
+  for (const Title& rendition : renditions_of(title)) {
+    const Copies copies(reports, rendition);
+    list.push_back({{"id", media::to_hex(rendition.id)},
+                    {"rate_kbps", rendition.rate_kbps},
+                    {"peak_kbps", title.variants.at(list.size() + 1).peak_kbps},
+                    {"codec", codec_name(rendition.video.codec)},
+                    {"width", rendition.video.width},
+                    {"height", rendition.video.height},
+                    {"copies", copies.serving.size()},
+                    {"copies_under_way", copies.under_way},
+                    {"servers", copies.serving},
+                    {"lost", copies.lost}});
+  }
+  return list;
+}
+
 void print_titles_json(const std::vector<Title>& titles, const CopyReports& reports,
                        double stream_kbps) {
   OrderedJson list = OrderedJson::array();
@@ -138,6 +166,7 @@ void print_titles_json(const std::vector<Title>& titles, const CopyReports& repo
                     {"codec", codec_name(title.video.codec)},
                     {"width", describe_side(title.video.width)},
                     {"height", describe_side(title.video.height)},
+                    {"renditions", describe_renditions(title, reports)},
                     {"audio_tracks", title.audio_tracks},
                     {"audio", describe_audio(title)},
                     {"subtitles", describe_subtitles(title)},
@@ -175,7 +204,9 @@ void print_table(const std::vector<Title>& titles, const CopyReports& reports) {
 
 std::vector<Title> list_by_name(const Directory& directory) {
   std::vector<Title> titles;
-  for (const auto& [id, title] : directory.titles()) titles.push_back(title);
+  for (const auto& [id, title] : directory.titles()) {
+    if (!title.is_rendition()) titles.push_back(title);
+  }
   std::ranges::sort(titles, {}, [](const Title& title) {
     return std::tuple(std::string_view(title.name), !title.retired, title.retired_at, title.id);
   });
@@ -214,7 +245,10 @@ Title set_metadata(store::Catalog& catalog, const std::string& name,
 // Enough of the directory to show these titles' copies, which spares reading all the others.
 Directory directory_of(const std::vector<Title>& titles, store::Catalog& catalog) {
   Directory directory = catalog.read_servers();
-  for (const Title& title : titles) directory.put(title);
+  for (const Title& title : titles) {
+    directory.put(title);
+    for (const Title& rendition : renditions_of(title)) directory.put(rendition);
+  }
   return directory;
 }
 

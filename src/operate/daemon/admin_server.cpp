@@ -166,10 +166,17 @@ void AdminServer::add_service_routes() {
   });
 }
 
-// That of the title on view, with the sessions of any retired titles of the same name too.
+// That of the title on view, with the sessions of its renditions, and of any retired titles of
+// the same name.
 Json AdminServer::view_of(const std::string& name, Time now) const {
   Json view;
-  for (const Title* title : subject_.directory->all_named(name)) {
+  std::vector<TitleId> assets;
+  for (const Title* edition : subject_.directory->all_named(name)) {
+    std::ranges::copy(edition->assets_of_edition(), std::back_inserter(assets));
+  }
+  for (const TitleId asset : assets) {
+    const Title* title = subject_.directory->find(asset);
+    if (title == nullptr) continue;
     const Json own = subject_.service->title(*title, now);
     if (view.is_null()) {
       view = own;

@@ -78,6 +78,7 @@ Json flash_titles(const cluster::Cluster& cluster) {
   Json titles = Json::array();
   for (const flash::TrackId id : ranking) {
     const Title& title = *directory.find(id.title);
+    if (title.is_rendition()) continue;
     const bool pinned = popularity->pinned.contains(title.viewings_id());
     const std::vector<std::string>& on = holders[file_name(id)];
     if (id.track != Track::kPlay || (on.empty() && !pinned && !due.contains(id))) continue;

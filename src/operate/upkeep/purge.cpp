@@ -17,7 +17,7 @@ std::vector<const Title*> find_retired(const Directory& directory,
   if (!name) {
     std::vector<const Title*> titles;
     for (const auto& [id, title] : directory.titles()) {
-      if (title.retired) titles.push_back(&title);
+      if (title.retired && !title.is_rendition()) titles.push_back(&title);
     }
     return titles;
   }
@@ -58,22 +58,25 @@ std::string reason_to_keep(const Title& title, const Directory& directory,
                            const std::vector<cluster::Node>& nodes,
                            const cluster::AdminClient& admin) {
   const Title* successor = directory.find_by_viewings(title.viewings_id());
-  if (successor != nullptr && !successor->retired && directory.copies_of(successor->id).empty() &&
+  if (successor != nullptr && !successor->retired && directory.lacks_an_asset_of(*successor) &&
       !directory.copies_of(title.id).empty()) {
     return "the title that replaced it is lost, so its own copies are the last of the film";
   }
   std::size_t viewers = 0;
   // A node that is cut from the store may know it by an earlier name.
-  for (const Json& answer : ask_all(nodes, [&](const cluster::Node& node) {
-         return admin.get(node, "/title", {{"name", title.name}, {"id", media::to_hex(title.id)}});
-       })) {
-    if (answer.contains("trouble")) {
-      return fmt::format("cannot tell who is watching it: {}",
-                         answer["trouble"].get<std::string>());
+  for (const TitleId asset : title.assets_of_edition()) {
+    const std::string id = media::to_hex(asset);
+    for (const Json& answer : ask_all(nodes, [&](const cluster::Node& node) {
+           return admin.get(node, "/title", {{"name", title.name}, {"id", id}});
+         })) {
+      if (answer.contains("trouble")) {
+        return fmt::format("cannot tell who is watching it: {}",
+                           answer["trouble"].get<std::string>());
+      }
+      viewers +=
+          std::ranges::count_if(answer.value("sessions", Json::array()),
+                                [&](const Json& session) { return session["title_id"] == id; });
     }
-    viewers += std::ranges::count_if(
-        answer.value("sessions", Json::array()),
-        [&](const Json& session) { return session["title_id"] == media::to_hex(title.id); });
   }
   return viewers == 0 ? "" : fmt::format("viewers are still watching it ({})", viewers);
 }
@@ -87,6 +90,10 @@ std::vector<const Title*> find_retired_by(const Directory& directory,
     if (media::to_hex(id) == name_or_id) titles = {&title};
   }
   if (titles.empty()) throw Error("the catalog has no title named '{}'", name_or_id);
+  if (titles[0]->is_rendition()) {
+    throw Error("{} is a rendition, which goes with its title: give {}", name_or_id,
+                media::to_hex(titles[0]->edition_id()));
+  }
   std::erase_if(titles, [](const Title* title) { return !title->retired; });
   const auto differs = [&](const Title* title) {
     return title->film_key() != titles[0]->film_key();

@@ -34,7 +34,7 @@ std::optional<Directory> read_with_every_server(const cluster::Cluster& cluster)
 
 void hold_against_disks(const Directory& directory, Restoration& out) {
   for (const Title& title : directory.on_offer()) {
-    if (directory.copies_of(title.id).empty()) out.without_copies.push_back(title.name);
+    if (directory.lacks_an_asset_of(title)) out.without_copies.push_back(title.name);
   }
   std::set<TitleId> unknown;
   for (const auto& [server, inventory] : directory.inventories) {

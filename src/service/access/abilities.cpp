@@ -30,4 +30,14 @@ std::optional<Refusal> check_abilities(const wire::Describe& request, const Titl
           to_streams(title.rate))};
 }
 
+const Title& best_for(const wire::Describe& request, const Title& title,
+                      const Directory& directory) {
+  const Title* best = &title;
+  for (auto next = std::ranges::find(title.variants, title.id, &Variant::id);
+       next != title.variants.end() && check_abilities(request, *best); ++next) {
+    if (const Title* lesser = directory.find(next->id)) best = lesser;
+  }
+  return *best;
+}
+
 }  // namespace kvod::access

@@ -62,7 +62,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                 &boxes_.doorways()),
         policy_(limits_of(config, directory), sender_, *this),
         reporter_(config.id, directory, store, boxes_, counters_),
-        desk_(config.id, directory, store, reporter_, registry_, boxes_, counters_),
+        desk_(config, directory, store, reporter_, registry_, boxes_, counters_),
         sessions_(config, directory, boxes_, reporter_, store, registry_, policy_, sender_,
                   counters_),
         gauges_(config, directory, sessions_, boxes_, sender_, policy_, cpu_),

@@ -71,7 +71,8 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
   if (barred && !proven) {
     return refuse(want.has_current() ? wire::GRANT_ENDED : barred->code, barred->text);
   }
-  const auth::Grant grant = grant_for(want, held, !barred, date);
+  auth::Grant grant = grant_for(want, held, !barred, date);
+  grant.title = title.edition_id();  // so it holds for every rendition
   const bool known = proven || takes_over(now, caller, live);
   if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");
   const ScreenId screen = caller.claim.screen_id();
@@ -127,8 +128,9 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
                                                                const wire::Want& want,
                                                                const Title& title) {
   const ScreenId screen = claim.screen_id();
-  GrantEvidence evidence{.verified = boxes_.signer().verify(want.ticket(), screen, title.id),
-                         .token_admits = claim.admits(boxes_.wall_time(now))};
+  GrantEvidence evidence{
+      .verified = boxes_.signer().verify(want.ticket(), screen, title.edition_id()),
+      .token_admits = claim.admits(boxes_.wall_time(now))};
   const GrantLookup::Search search = search_for(now, claim, title);
   if (const auto& shown = evidence.verified; shown && shown->session == want.session()) {
     // The copy that a resume gets ahead of its admission comes from a reading of this film alone.

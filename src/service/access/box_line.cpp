@@ -45,9 +45,13 @@ LineCapacity line_of(const wire::Want& want, Rate title, double bitrate_kbps) {
   return line;
 }
 
+double least_line_kbps(Rate title, double bitrate_kbps) {
+  return std::round(to_streams(sharing::least_line_for(title)) * bitrate_kbps /
+                    wire::kPayloadShare);
+}
+
 std::optional<Refusal> check_line(const wire::Want& want, Rate title, double bitrate_kbps) {
-  const double needed_kbps =
-      std::round(to_streams(sharing::least_line_for(title)) * bitrate_kbps / wire::kPayloadShare);
+  const double needed_kbps = least_line_kbps(title, bitrate_kbps);
   const bool is_opening = !want.has_current();
   if (!is_opening || want.line_kbps() == 0 || want.line_kbps() >= needed_kbps) return std::nullopt;
   return Refusal{wire::LINE_TOO_SLOW,

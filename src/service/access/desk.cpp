@@ -1,6 +1,7 @@
 #include "service/access/desk.h"
 
 #include "service/access/abilities.h"
+#include "service/access/box_line.h"
 #include "service/access/grants.h"
 #include "service/access/hub.h"
 #include "service/access/live_edge.h"
@@ -31,6 +32,14 @@ const Title* find_by_name(const Directory& directory, std::string_view name) {
   return nullptr;
 }
 
+void write_variant(const Variant& variant, double bitrate_kbps, wire::Description::Variant& out) {
+  out.set_id(raw(variant.id));
+  out.set_rate_streams(static_cast<float>(to_streams(variant.rate)));
+  out.set_peak_kbps(variant.peak_kbps);
+  out.set_least_line_kbps(static_cast<std::uint32_t>(least_line_kbps(variant.rate, bitrate_kbps)));
+  variant.video.write(*out.mutable_video());
+}
+
 }  // namespace
 
 void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& request) {
@@ -40,6 +49,7 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
   description.set_title(request.title());
   const Title* title = request.id() != 0 ? directory_.find(TitleId{request.id()})
                                          : find_by_name(directory_, request.title());
+  if (title != nullptr) title = &best_for(request, *title, directory_);
   std::optional<Refusal> refusal = refusal_to_describe(now, caller.claim, title);
   if (!refusal) refusal = check_abilities(request, *title);
   if (!refusal) refusal = check_playable(request, title->timeline, boxes_.date(now));
@@ -65,6 +75,9 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     for (const std::string& track : title->audio_tracks) description.add_audio_tracks(track);
     for (const AudioTraits& traits : title->audio_traits) {
       traits.write(*description.add_audio_traits());
+    }
+    for (const Variant& variant : title->variants) {
+      write_variant(variant, bitrate_kbps_, *description.add_variants());
     }
   }
   *description.mutable_hub() = describe_hub(directory_, node_);
@@ -144,7 +157,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
     empty.mutable_recalled()->set_refusal(refusal->text);
     return boxes_.send(caller, empty);
   }
-  const store::Viewing viewing{caller.claim.subscriber, title->id};
+  const store::Viewing viewing{caller.claim.subscriber, title->edition_id()};
   // Only a grant that the box itself holds outlasts the token.
   const bool may_start = caller.claim.admits(boxes_.wall_time(now));
   const store::Viewing kept{viewing.subscriber, title->viewings_id()};
@@ -185,7 +198,8 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request,
   saved.set_box_ms(request.box_ms());
 
   // A session that has been stopped still has its grant, and saves its place by that.
-  const auto grant = boxes_.signer().verify(request.ticket(), claim.screen_id(), title->id);
+  const auto grant =
+      boxes_.signer().verify(request.ticket(), claim.screen_id(), title->edition_id());
   const bool admitted = grant && grant->was_given_to(request.session());
   if (!admitted && check_rights(claim, *title, directory_, store_.stop_list())) {
     ++counters_["save_fenced"];

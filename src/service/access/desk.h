@@ -13,9 +13,10 @@ namespace kvod::access {
 // Answers what needs no session on this node: the catalog, what is unfinished, recalls and saves.
 class Desk {
  public:
-  Desk(AccessId node, const Directory& directory, store::SessionStore& store, Reporter& reporter,
-       RegistryClient& registry, Boxes& boxes, transport::Counters& counters)
-      : node_(node),
+  Desk(const Config& config, const Directory& directory, store::SessionStore& store,
+       Reporter& reporter, RegistryClient& registry, Boxes& boxes, transport::Counters& counters)
+      : node_(config.id),
+        bitrate_kbps_(config.bitrate_kbps),
         directory_(directory),
         store_(store),
         reporter_(reporter),
@@ -40,6 +41,7 @@ class Desk {
   const Title* find_title(std::uint64_t id);
 
   AccessId node_;
+  double bitrate_kbps_;  // of one stream
   const Directory& directory_;
   store::SessionStore& store_;
   Reporter& reporter_;

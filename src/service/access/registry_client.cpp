@@ -41,18 +41,19 @@ void RegistryClient::tell_admitted(Time now, ScreenId screen, const auth::Grant&
 }
 
 void RegistryClient::tell_closed(ScreenId screen, TitleId title, std::uint64_t session) {
-  send(viewing_of(Viewing::CLOSED, screen, title, session));
+  send(viewing_of(Viewing::CLOSED, screen, directory_.edition_of(title), session));
 }
 
 void RegistryClient::ask(Time now, ScreenId screen, TitleId title, Done done) {
-  const auto question = pose(now, viewing_of(Viewing::QUERY, screen, title, 0), std::move(done));
+  const auto question = pose(
+      now, viewing_of(Viewing::QUERY, screen, directory_.edition_of(title), 0), std::move(done));
   if (!question->second.awaited.empty()) return;
   question->second.verdict = Verdict::kStranger;
   settle(question);
 }
 
 bool RegistryClient::reaches_a_holder(TitleId title) const {
-  return std::ranges::any_of(directory_.holders(title),
+  return std::ranges::any_of(directory_.holders(directory_.edition_of(title)),
                              [this](ServerId server) { return links_.is_up(raw(server)); });
 }
 

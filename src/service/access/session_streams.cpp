@@ -38,7 +38,9 @@ void SessionStreams::add(const Session& session, transport::LineCapacity line,
 
 void SessionStreams::open(Time now, const Session& session, const Title& title,
                           const wire::Command& command) {
-  policy_.open(now, session.viewer, title, session.standing, box_of(session),
+  const bool changes_asset = session.granted > 0;
+  policy_.open(now, session.viewer, title,
+               changes_asset ? sharing::Standing::kAdmitted : session.standing, box_of(session),
                to_command(command, title.timeline, session.traits.memory));
 }
 

@@ -25,6 +25,17 @@ void SessionTable::remove(const Session& session) {
   sessions_.erase(ViewerId{session.viewer});
 }
 
+void SessionTable::change_title(Session& session, TitleId title) {
+  const ScreenId screen = session.caller.claim.screen_id();
+  const std::size_t lane = doorways_.lane_of(screen.first);
+  const ViewerId viewer = number_on(lane);
+  auto entry = sessions_.extract(std::exchange(session.viewer, viewer));
+  sessions_[viewer] = std::move(entry.mapped());
+  session.title = title;
+  doorways_.post(lane,
+                 Doorway::OpenSession{screen, session.id, session.caller.address, viewer, title});
+}
+
 // A viewer's number decides which lane sends its film, and that must be the lane that hears its
 // box.
 ViewerId SessionTable::number_on(std::size_t lane) {

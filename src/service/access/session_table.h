@@ -20,6 +20,8 @@ class SessionTable {
   // The screen must have no session.
   Session& add(const auth::Caller& caller, std::uint64_t id, TitleId title);
   void remove(const Session& session);
+  // The session goes on with another asset, as a new viewer.
+  void change_title(Session& session, TitleId title);
 
   // The caller's session, if it has that id. It counts as a sign of life.
   Session* visit(Time now, const auth::Caller& caller, std::uint64_t id);

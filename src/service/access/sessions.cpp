@@ -81,8 +81,11 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
     } else if (purged) {
       turn_away(caller, want.session(), purged);
     }
-  } else if (!is_valid(want, title->timeline) || title->id != TitleId{want.title()}) {
+  } else if (!is_valid(want, title->timeline) ||
+             !title->shares_edition_with(TitleId{want.title()})) {
     ++counters_["box_message_malformed"];
+  } else if (session != nullptr && session->title != TitleId{want.title()}) {
+    change_asset(now, *session, want);
   } else if (session != nullptr) {
     follow(now, *session, want);
   } else if (want.starved() && pace_ != Pace::kPunctual) {
@@ -107,7 +110,7 @@ bool Sessions::should_try_peer(Time now, const wire::Want& newcomer) const {
 void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& want,
                      const Title& title, Door door) {
   const ScreenId screen = caller.claim.screen_id();
-  const auto shown = boxes_.signer().verify(want.ticket(), screen, title.id);
+  const auto shown = boxes_.signer().verify(want.ticket(), screen, title.edition_id());
   const auth::Grant claimed = grant_for(want, shown ? &*shown : nullptr, true, boxes_.date(now));
   const store::SessionName name{screen.first, claimed.session, claimed.began};
   const store::Date admitted = shown ? shown->began : store::Date{};
@@ -212,7 +215,8 @@ void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& 
   if (now > boxes_.arrival() + kLatestCheckIn) return;
   const Title* title = directory_.find(TitleId{want.title()});
   if (title == nullptr) return;
-  const auto grant = boxes_.signer().verify(want.ticket(), caller.claim.screen_id(), title->id);
+  const auto grant =
+      boxes_.signer().verify(want.ticket(), caller.claim.screen_id(), title->edition_id());
   if (!grant || !grant->was_given_to(want.session())) return;
   const store::SessionReport report = reporter_.begin(caller.claim, *title, *grant);
   wire::ToBox answer;
@@ -303,6 +307,25 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
     ++counters_["controls_throttled"];
   }
   streams_.follow(now, session, want);
+}
+
+// The session keeps its grant, record and seat, and policy sees one viewer leave and another come
+// who cannot be refused. A Want that is passed over is either stale, or will be repeated.
+void Sessions::change_asset(Time now, Session& session, const wire::Want& want) {
+  const Title* asset = directory_.find(TitleId{want.title()});
+  if (asset == nullptr || latest_of(want).number() <= session.command) return;
+  if (session.stage != Stage::kAdmitted) return close(now, session, Ending::kLeft);
+  if (now < session.controls.open_at()) return report_soon(now, session);
+  session.controls.spend(now, 1);
+  ++counters_["rendition_switches"];
+  const transport::LossRecord losses = streams_.losses_of(session);
+  streams_.remove(now, session, false);
+  table_.change_title(session, asset->id);
+  session.rate = asset->rate;
+  session.traits.memory = traits_of(want, usual_memory_ / asset->rate).memory;
+  session.request = {want, true};
+  streams_.add(session, line_of(want, asset->rate, bitrate_kbps_), losses);
+  tell_policy(now, session);
 }
 
 void Sessions::pursue(Time now, Session& session) {
@@ -447,6 +470,10 @@ void Sessions::send_status(Time now, Session& session) {
   if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
     status.set_ticket(session.signed_grant);
     status.set_key(title->key.data(), title->key.size());
+    for (const Variant& variant : title->variants) {
+      const Title* asset = directory_.find(variant.id);
+      if (asset != nullptr) status.add_variant_keys(asset->key.data(), asset->key.size());
+    }
   }
   if (const Title* title = session.is_live ? directory_.find(session.title) : nullptr) {
     status.set_frames(title->timeline.extent.end);

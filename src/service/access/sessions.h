@@ -80,6 +80,7 @@ class Sessions {
   bool stop_if_forbidden(Time now, Session& session);
 
   void follow(Time now, Session& session, const wire::Want& want);
+  void change_asset(Time now, Session& session, const wire::Want& want);
   void pursue(Time now, Session& session);
   void tell_policy(Time now, Session& session);
 

@@ -31,6 +31,18 @@ Edition Edition::of(const Title& title, MasterHash master) {
           .master = master};
 }
 
+std::vector<Asset> Edition::assets() const {
+  std::vector<Asset> all{asset};
+  std::ranges::transform(renditions, std::back_inserter(all), &Rendition::asset);
+  return all;
+}
+
+Ladder Edition::ladder() const {
+  Ladder orders(renditions.size());
+  std::ranges::transform(renditions, orders.begin(), &Rendition::order);
+  return orders;
+}
+
 std::string distinct_id(const std::string& name, FilmKey key) {
   return fmt::format("{}#{:08x}", name, lower_half(raw(key)));
 }
@@ -101,7 +113,28 @@ Title Film::title(const Edition& edition) const {
     joined.retired_at = std::chrono::milliseconds(
         is_latest ? std::max(retired.version, current.version + 1) : edition.replaced_at);
   }
+  if (edition.renditions.empty()) return joined;
+  for (const Asset& asset : edition.assets()) {
+    joined.variants.push_back({asset.id, asset.rate_kbps, asset.peak_kbps, asset.video});
+  }
   return joined;
+}
+
+// Subtitles and the poster are attached to the main asset alone.
+std::vector<Title> Film::titles(const Edition& edition) const {
+  std::vector<Title> all;
+  all.reserve(1 + edition.renditions.size());
+  all.push_back(title(edition));
+  for (const Rendition& rendition : edition.renditions) {
+    Title own = all.front();
+    own.become(own.variants.at(all.size()));
+    own.key = rendition.asset.key;
+    own.first_id = key;
+    own.subtitles.clear();
+    own.about = {};
+    all.push_back(std::move(own));
+  }
+  return all;
 }
 
 void Film::publish(const Edition& edition) {

@@ -36,20 +36,39 @@ struct Versioned {
 using MasterHash = std::uint64_t;
 inline std::uint32_t lower_half(MasterHash hash) { return static_cast<std::uint32_t>(hash); }
 
+// A rendition as the operator asked for it.
+struct RenditionOrder {
+  std::uint32_t lines = 0;
+  std::uint32_t kbps = 0;
+
+  auto operator<=>(const RenditionOrder&) const = default;
+};
+using Ladder = std::vector<RenditionOrder>;  // the best first
+
 // One sealed file on the servers.
 struct Asset {
   TitleId id{};
   Key key{};
   std::uint32_t rate_kbps = 0;  // as in Title, like the next
   VideoTraits video;
+  std::uint32_t peak_kbps = 0;  // as in Variant; 0 in an edition with no renditions
 
   bool operator==(const Asset&) const = default;
+};
+
+struct Rendition {
+  Asset asset;
+  RenditionOrder order;
+
+  bool operator==(const Rendition&) const = default;
 };
 
 // What one ingest made of one master.
 struct Edition {
   static Edition of(const Title& title, MasterHash master);
   bool is_from(MasterHash hash) const { return master == hash || master == lower_half(hash); }
+  std::vector<Asset> assets() const;  // the main one first
+  Ladder ladder() const;
   bool operator==(const Edition&) const = default;
 
   Asset asset;
@@ -66,6 +85,7 @@ struct Edition {
   std::uint32_t ingest_revision = 0;  // 0 up to 2.0.0
   Version replaced_at = 0;            // when another edition last took its place
   bool rolled_back = false;           // the operator once put another edition in its place
+  std::vector<Rendition> renditions;
 };
 
 // Where a film's id came from, weakest first. All but the last are provisional. The numbers are
@@ -140,7 +160,8 @@ struct Film {
   // The current edition or, if that was purged, the last that was.
   const Edition& latest() const;
   Title title() const { return title(latest()); }
-  Title title(const Edition& edition) const;
+  Title title(const Edition& edition) const;                // of its main asset
+  std::vector<Title> titles(const Edition& edition) const;  // of all its assets
 
   void publish(const Edition& edition);  // in place of the current one
   void unretire(TitleId edition);

@@ -37,11 +37,12 @@ Cache::Ref Cache::find(const Shelf<Label>& shelf, const Label& name) const {
 
 Cache::Ref Cache::put(const Title& title, BlockIndex block, ByteView plaintext) {
   if (Ref known = reuse(title.id, block)) return known;
-  std::optional<Package> made = Package::of(title, block, plaintext, encoding_of(title.id));
+  std::optional<Package> made = Package::of(title, block, plaintext, encoding_of(title));
   if (!made) return nullptr;
   {
     const std::scoped_lock lock(mutex_);
     encodings_[title.id] = made->encoding;
+    encodings_[title.edition_id()].sounds = made->encoding.sounds;
   }
   return keep(packages_, Name{title.id, block}, std::move(*made));
 }
@@ -53,7 +54,7 @@ Cache::Ref Cache::find(TitleId title, BlockIndex block) const {
 Cache::Ref Cache::in_mp4(const Title& title, BlockIndex block, const Ref& package, Part part) {
   const auto make = [&] {
     return part == Part::kKeyFrame ? cmaf::key_frame(title, block, *package)
-                                   : cmaf::fragments(title, block, *package, encoding_of(title.id));
+                                   : cmaf::fragments(title, block, *package, encoding_of(title));
   };
   if (package != find(title.id, block)) return std::make_shared<Package>(make());
   const Mp4Name name{title.id, block, part, Form::mp4_of(title).checksum};
@@ -76,15 +77,18 @@ std::optional<BlockIndex> Cache::next_held(TitleId title, BlockIndex from) const
 }
 
 Cache::Ref Cache::slate(const Title& title, BlockIndex block, Joins joins) const {
-  const Encoding encoding = encoding_of(title.id);
+  const Encoding encoding = encoding_of(title);
   return std::make_shared<Package>(
       Package::of(title, block, slate_block(title, block, encoding, joins), encoding).value());
 }
 
-Encoding Cache::encoding_of(TitleId title) const {
+Encoding Cache::encoding_of(const Title& title) const {
   const std::scoped_lock lock(mutex_);
-  const auto found = encodings_.find(title);
-  return found == encodings_.end() ? Encoding{} : found->second;
+  const auto own = encodings_.find(title.id);
+  Encoding encoding = own == encodings_.end() ? Encoding{} : own->second;
+  const auto main = title.is_rendition() ? encodings_.find(title.edition_id()) : encodings_.end();
+  if (main != encodings_.end()) encoding.sounds = main->second.sounds;
+  return encoding;
 }
 
 Cache::Counters Cache::counters() const {

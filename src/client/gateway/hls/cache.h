@@ -39,7 +39,8 @@ class Cache {
   enum class Part : std::uint8_t { kWhole, kKeyFrame };
   Ref in_mp4(const Title& title, BlockIndex block, const Ref& package, Part part);
 
-  Encoding encoding_of(TitleId title) const;
+  // The formats of its sound are known from any asset of its edition.
+  Encoding encoding_of(const Title& title) const;
   Counters counters() const;
 
  private:

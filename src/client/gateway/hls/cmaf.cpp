@@ -33,7 +33,7 @@ mp4::Track track_of(const Title& title, AVCodecID codec, int timescale) {
   mp4::Track track{codec, timescale};
   if (const std::optional<Protection>& protection = title.protection) {
     ensure(!protection->keys.empty(), "a protected film waits for its keys");
-    track.key = track.is_picture() ? &protection->picture_key() : &protection->sound_key();
+    track.key = &key_of(*protection, track.is_picture() ? kMainRendition : rendition_of_audio(0));
     track.scheme = protection->scheme;
   }
   return track;

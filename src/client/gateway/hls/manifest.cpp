@@ -60,7 +60,7 @@ const char* role_of(AudioRole role) {
 class Manifest {
  public:
   Manifest(const Title& title, const ManifestTerms& terms)
-      : title_(title), terms_(terms), form_(Form::mp4_of(title)) {
+      : title_(title), variants_(variants_of(title)), terms_(terms), form_(Form::mp4_of(title)) {
     const Node root = add_root();
     period_ = add(root, "Period", {{"id", "0"}, {"start", "PT0S"}});
     add_pictures(kMainRendition);
@@ -109,8 +109,9 @@ class Manifest {
     return root;
   }
 
-  std::string url_of(Resource::Kind kind, Rendition rendition, SegmentIndex segment = 0) const {
-    return terms_.folder + '/' + Resource{kind, rendition, segment, form_}.file_name();
+  std::string url_of(Resource::Kind kind, Rendition rendition, SegmentIndex segment,
+                     VariantIndex variant = 0) const {
+    return terms_.folder + '/' + Resource{kind, rendition, segment, form_, variant}.file_name();
   }
 
   Node add_set(const std::string& content, const std::string& type, const std::string& language) {
@@ -121,37 +122,63 @@ class Manifest {
                 {"lang", short_language(language)}});
   }
 
-  Node add_representation(Node set, Rendition rendition, const std::string& codec, double kbps) {
+  void add_template(Node parent, Rendition rendition, VariantIndex variant) const {
     const Timeline& timeline = title_.timeline;
     const FrameIndex frames_each = timeline.frame_at(Segments(timeline).usual_length());
-    const std::string first = url_of(Resource::Kind::kSegment, rendition);
-    add(set, "SegmentTemplate",
+    const std::string first = url_of(Resource::Kind::kSegment, rendition, 0, variant);
+    add(parent, "SegmentTemplate",
         {{"timescale", to_string(timeline.rate_num)},
          {"duration", to_string(frames_each * timeline.rate_den)},
          {"startNumber", "0"},
-         {"initialization", url_of(Resource::Kind::kHeader, rendition)},
+         {"initialization", url_of(Resource::Kind::kHeader, rendition, 0, variant)},
          {"media", absl::StrReplaceAll(first, {{"-0.m4s", "-$Number$.m4s"}})}});
-    return add(set, "Representation",
-               {{"id", set.attribute("id").value()},
-                {"codecs", codec},
-                {"bandwidth", fmt::format("{:.0f}", 1000 * kbps)},
-                {"startWithSAP", "1"}});
   }
 
+  // The set's template names the first variant's segments, and each other variant has its own.
+  Node add_representation(Node set, Rendition rendition, const std::string& codec, double kbps,
+                          VariantIndex variant = 0) const {
+    if (variant == 0) add_template(set, rendition, variant);
+    const std::string id = set.attribute("id").value();
+    const Node one = add(set, "Representation",
+                         {{"id", variant == 0 ? id : fmt::format("{}v{}", id, variant)},
+                          {"codecs", codec},
+                          {"bandwidth", fmt::format("{:.0f}", 1000 * kbps)},
+                          {"startWithSAP", "1"}});
+    if (variant > 0) add_template(one, rendition, variant);
+    return one;
+  }
+
+  // A player switches only within a set, and so between pictures of one codec and range.
   void add_pictures(Rendition rendition) {
-    const Timeline& timeline = title_.timeline;
+    std::map<std::pair<VideoCodec, DynamicRange>, Node> sets;
+    for (VariantIndex index = 0; const Title& variant : variants_) {
+      const auto [kind, is_new] = sets.try_emplace({variant.video.codec, variant.video.range});
+      if (is_new) kind->second = add_picture_set(rendition, sets.size() - 1);
+      add_variant(kind->second, rendition, index++);
+    }
+  }
+
+  // The sets of ordinary pictures come first, so a set of key frames belongs to that `number`.
+  Node add_picture_set(Rendition rendition, std::size_t number) {
     const Node pictures = add_set("video", "mp4", "");
+    if (variants_.size() > 1) set(pictures, {{"segmentAlignment", "true"}});
     if (title_.protection) add_protection(pictures, title_.protection->picture_key());
     if (rendition == kKeyFrames) {
-      describe(pictures, "EssentialProperty", "http://dashif.org/guidelines/trickmode", "0");
+      describe(pictures, "EssentialProperty", "http://dashif.org/guidelines/trickmode",
+               to_string(number));
     } else {
       add_captions(pictures);
     }
-    const Node one = add_representation(pictures, rendition, codec_string(title_.video),
-                                        peak_kbps(title_, terms_.kbps, rendition));
-    if (title_.video.width > 0) {
-      set(one,
-          {{"width", to_string(title_.video.width)}, {"height", to_string(title_.video.height)}});
+    return pictures;
+  }
+
+  void add_variant(Node pictures, Rendition rendition, VariantIndex index) const {
+    const Timeline& timeline = title_.timeline;
+    const VideoTraits& video = variants_[index].video;
+    const Node one = add_representation(pictures, rendition, codec_string(video),
+                                        peak_kbps(variants_[index], terms_.kbps, rendition), index);
+    if (video.width > 0) {
+      set(one, {{"width", to_string(video.width)}, {"height", to_string(video.height)}});
     }
     if (rendition == kKeyFrames) {
       set(one, {{"maxPlayoutRate", "4"}, {"codingDependency", "false"}});
@@ -233,6 +260,7 @@ class Manifest {
   }
 
   const Title& title_;
+  std::vector<Title> variants_;
   const ManifestTerms& terms_;
   Form form_;
   pugi::xml_document document_;

@@ -67,21 +67,30 @@ class Namer {
 class MasterPlaylist {
  public:
   MasterPlaylist(const Title& title, double kbps, std::string_view folder, Start start, Form form)
-      : title_(title), kbps_(kbps), folder_(folder), start_(start), form_(form) {}
+      : title_(title),
+        variants_(variants_of(title)),
+        kbps_(kbps),
+        folder_(folder),
+        start_(start),
+        form_(form) {}
 
   std::string text() const {
     std::string text = "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-INDEPENDENT-SEGMENTS\n" + start_.tag();
     text += fmt::format("#EXT-X-CONTENT-STEERING:SERVER-URI=\"{}/{}\"\n", folder_, kSteeringName);
-    text += subtitles() + captions() + variant(Sound::kAac);
-    if (title_.audio_streams() > title_.audio_tracks.size()) text += variant(Sound::kOriginal);
-    return text + fmt::format("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\"{},{}\n",
-                              1000 * peak_kbps(title_, kbps_, kKeyFrames),
-                              codec_string(title_.video), size_and_range_of(title_.video),
-                              uri_attribute({Resource::Kind::kPlaylist, kKeyFrames}));
+    text += subtitles() + captions() + variants(Sound::kAac);
+    if (title_.audio_streams() > title_.audio_tracks.size()) text += variants(Sound::kOriginal);
+    for (VariantIndex index = 0; const Title& variant : variants_) {
+      text +=
+          fmt::format("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\"{},{}\n",
+                      1000 * peak_kbps(variant, kbps_, kKeyFrames), codec_string(variant.video),
+                      size_and_range_of(variant.video),
+                      uri_attribute({Resource::Kind::kPlaylist, kKeyFrames, 0, form_, index++}));
+    }
+    return text;
   }
 
  private:
-  // A title with Dolby sound has a variant of each kind, and a player takes one that it decodes.
+  // A title with Dolby sound has variants of each kind, and a player takes one that it decodes.
   enum class Sound : std::uint8_t { kAac, kOriginal };
 
   std::string uri(Resource playlist) const {
@@ -93,10 +102,10 @@ class MasterPlaylist {
     return fmt::format("URI=\"{}\"", uri(playlist));
   }
 
-  std::string variant(Sound sound) const {
+  std::string variants(Sound sound) const {
     const char* group = sound == Sound::kAac ? "aac" : "original";
     std::string members;
-    std::set<std::string> codecs{codec_string(title_.video)};
+    std::set<std::string> sound_codecs;
     Namer namer("Audio");
     for (std::size_t track = 0; track < title_.audio_tracks.size(); ++track) {
       AudioTraits traits = title_.audio(track);
@@ -104,7 +113,7 @@ class MasterPlaylist {
       if (stream != track) traits = {AudioCodec::kAac, 2, traits.role};
       const Rendition rendition =
           form_.is_mp4() ? cmaf::rendition_of_audio(stream) : rendition_of_audio(title_, stream);
-      codecs.insert(name_of(traits.codec));
+      sound_codecs.insert(name_of(traits.codec));
       const std::string remark =
           traits.role == AudioRole::kMain ? "" : fmt::format(" ({})", role_name(traits.role));
       members += fmt::format("#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"{}\",{}", group,
@@ -119,14 +128,20 @@ class MasterPlaylist {
       members += '\n';
     }
     const bool has_group = title_.audio_streams() > (form_.is_mp4() ? 0 : 1);
-    return fmt::format(
-        "{}#EXT-X-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\",FRAME-RATE={:.3f}{}{}{}{}\n{}\n",
-        has_group ? members : "", 1000 * peak_kbps(title_, kbps_, kMainRendition),
-        absl::StrJoin(codecs, ","), 1 / title_.timeline.time_of(1), size_and_range_of(title_.video),
-        has_group ? fmt::format(",AUDIO=\"{}\"", group) : "",
-        subtitles().empty() ? "" : ",SUBTITLES=\"text\"",
-        captions().empty() ? "" : ",CLOSED-CAPTIONS=\"cc\"",
-        uri({Resource::Kind::kPlaylist, kMainRendition}));
+    std::string text = has_group ? members : "";
+    for (VariantIndex index = 0; const Title& variant : variants_) {
+      std::set<std::string> codecs = sound_codecs;
+      codecs.insert(codec_string(variant.video));
+      text += fmt::format(
+          "#EXT-X-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\",FRAME-RATE={:.3f}{}{}{}{}\n{}\n",
+          1000 * peak_kbps(variant, kbps_, kMainRendition), absl::StrJoin(codecs, ","),
+          1 / title_.timeline.time_of(1), size_and_range_of(variant.video),
+          has_group ? fmt::format(",AUDIO=\"{}\"", group) : "",
+          subtitles().empty() ? "" : ",SUBTITLES=\"text\"",
+          captions().empty() ? "" : ",CLOSED-CAPTIONS=\"cc\"",
+          uri({Resource::Kind::kPlaylist, kMainRendition, 0, form_, index++}));
+    }
+    return text;
   }
 
   std::string subtitles() const {
@@ -165,6 +180,7 @@ class MasterPlaylist {
   }
 
   const Title& title_;
+  std::vector<Title> variants_;
   double kbps_;
   std::string_view folder_;
   Start start_;

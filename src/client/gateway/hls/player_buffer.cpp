@@ -10,7 +10,11 @@ Capacity Capacity::of(std::string_view user_agent, double kbps) {
   if (user_agent.starts_with("VLC/")) return {.length = 35};
   if (user_agent.starts_with("libmpv")) return {.bytes = std::size_t{160} << 20};
   // hls.js fills 60 MB at the playlist's rate, up to ten minutes.
-  return {.length = std::clamp(8 * 60'000 / kbps, 60.0, 600.0) + 2};
+  return Capacity{.kbit = 8 * 60'000}.at_rate(kbps);
+}
+
+Capacity Capacity::at_rate(double kbps) const {
+  return kbit > 0 ? Capacity{std::clamp(kbit / kbps, 60.0, 600.0) + 2, bytes, kbit} : *this;
 }
 
 void PlayerBuffer::give(Time now, SegmentIndex segment, std::size_t bytes) {

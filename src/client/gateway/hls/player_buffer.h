@@ -11,9 +11,11 @@ namespace kvod::gateway::hls {
 struct Capacity {
   Seconds length = 0;
   std::size_t bytes = 0;
+  double kbit = 0;  // that it fills at the playlist's rate, if that is how it finds `length`
 
   // `kbps` is the rate that the playlist names.
   static Capacity of(std::string_view user_agent, double kbps);
+  Capacity at_rate(double kbps) const;
 };
 
 // What a player has been given, and so how early its picture can be. A paused player fetches just

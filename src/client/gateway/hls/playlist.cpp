@@ -14,7 +14,6 @@
 namespace kvod::gateway::hls {
 namespace {
 
-constexpr Seconds kShortestSegment = 0.9;
 constexpr const char* kKeyFramesName = "key";
 constexpr std::string_view kSubtitlesName = "text";
 constexpr std::string_view kMp4Name = "cmaf";
@@ -52,7 +51,7 @@ std::string list_segments(const Segments& segments, Resource first, SegmentIndex
 
 const char* segment_extension(Form form) { return form.is_mp4() ? "m4s" : "ts"; }
 
-std::optional<Resource> parse_in_form(std::string_view file_name, Form form) {
+std::optional<Resource> parse_in_variant(std::string_view file_name, Form form) {
   using Kind = Resource::Kind;
   const std::vector<std::string> parts =
       absl::StrSplit(std::string(file_name), absl::ByAnyChar("-."));
@@ -79,11 +78,19 @@ std::optional<Resource> parse_in_form(std::string_view file_name, Form form) {
   return {{Kind::kSegment, *rendition, *segment, form}};
 }
 
+std::optional<Resource> parse_in_form(std::string_view file_name, Form form) {
+  if (!file_name.starts_with('v')) return parse_in_variant(file_name, form);
+  const auto [number, rest] = std::pair<std::string, std::string>(
+      absl::StrSplit(std::string(file_name.substr(1)), absl::MaxSplits('_', 1)));
+  const auto variant = parse_index(number);
+  std::optional<Resource> resource = parse_in_variant(rest, form);
+  if (!variant || !resource || !resource->is_of_pictures()) return std::nullopt;
+  resource->variant = *variant;
+  return resource;
+}
+
 // The tags that lead a player to a rendition's header and keys.
-std::string mp4_tags(const Title& title, Rendition rendition, Form form) {
-  const auto name = [&](Resource::Kind kind) {
-    return Resource{kind, rendition, 0, form}.file_name();
-  };
+std::string mp4_tags(const Title& title, Rendition rendition, Form form, VariantIndex variant) {
   std::string tags;
   if (const std::optional<Protection>& protection = title.protection) {
     const ContentKey& key = cmaf::key_of(*protection, rendition);
@@ -93,18 +100,25 @@ std::string mp4_tags(const Title& title, Rendition rendition, Form form) {
     if (protection->licensor == Protection::Licensor::kGatewayToo) {
       tags += fmt::format("#EXT-X-KEY:METHOD=SAMPLE-AES{},URI=\"{}\",KEYFORMAT=\"identity\"\n",
                           protection->scheme == Protection::Scheme::kCenc ? "-CTR" : "",
-                          name(Resource::Kind::kKey));
+                          Resource{Resource::Kind::kKey, rendition, 0, form}.file_name());
     }
   }
-  return fmt::format("{}#EXT-X-MAP:URI=\"{}\"\n", tags, name(Resource::Kind::kHeader));
+  return fmt::format("{}#EXT-X-MAP:URI=\"{}\"\n", tags,
+                     Resource{Resource::Kind::kHeader, rendition, 0, form, variant}.file_name());
 }
 
 }  // namespace
 
-Segments::Segments(const Timeline& timeline)
-    : timeline_(timeline),
-      blocks_each_(static_cast<BlockIndex>(std::ceil(kShortestSegment / timeline.block_length()))) {
+std::vector<Title> variants_of(const Title& title) {
+  std::vector<Title> all(std::max<std::size_t>(1, title.variants.size()), title);
+  for (std::size_t each = 0; each < title.variants.size(); ++each) {
+    all[each].become(title.variants[each]);
+  }
+  return all;
 }
+
+Segments::Segments(const Timeline& timeline)
+    : timeline_(timeline), blocks_each_(timeline.blocks_in_segment()) {}
 
 SegmentIndex Segments::at(Seconds position) const {
   const FrameIndex frame = timeline_.frame_at(std::clamp(position, 0.0, timeline_.length()));
@@ -143,7 +157,8 @@ std::optional<Resource> Resource::parse(std::string_view file_name) {
 
 std::string Resource::file_name() const {
   const std::string prefix = form.is_mp4() ? fmt::format("{}{}_", kMp4Name, form.checksum) : "";
-  const std::string film = prefix + name_of(rendition);
+  const std::string film =
+      prefix + (variant > 0 ? fmt::format("v{}_", variant) : "") + name_of(rendition);
   const std::string text = fmt::format("{}{}{}", prefix, kSubtitlesName, rendition);
   switch (kind) {
     case Kind::kPlaylist:
@@ -167,6 +182,7 @@ std::string Resource::file_name() const {
 
 bool Resource::exists_in(const Title& title) const {
   if (segment >= Segments(title.timeline).count()) return false;
+  if (variant > 0 && variant >= std::ssize(title.variants)) return false;
   if (kind == Kind::kSubtitlePlaylist || kind == Kind::kSubtitles) {
     return rendition < std::ssize(title.subtitles);
   }
@@ -179,15 +195,16 @@ std::string Start::tag() const {
   return fmt::format("#EXT-X-START:TIME-OFFSET={:.3f},PRECISE=YES\n", trim ? 0 : position);
 }
 
-std::string media_playlist(const Title& title, Rendition rendition, Start start, Form form) {
+std::string media_playlist(const Title& title, Rendition rendition, Start start, Form form,
+                           VariantIndex variant) {
   const Segments segments(title.timeline);
   const SegmentIndex first = start.trim ? segments.at(start.position) : 0;
   std::string text =
       head_of_playlist(form, segments.usual_length(), first, start.recorded.has_value());
   if (rendition == kKeyFrames) text += "#EXT-X-I-FRAMES-ONLY\n";
-  if (form.is_mp4()) text += mp4_tags(title, rendition, form);
+  if (form.is_mp4()) text += mp4_tags(title, rendition, form, variant);
   return text + start.tag() +
-         list_segments(segments, {Resource::Kind::kSegment, rendition, first, form}, 1,
+         list_segments(segments, {Resource::Kind::kSegment, rendition, first, form, variant}, 1,
                        start.recorded.value_or(segments.count()));
 }
 

@@ -12,8 +12,12 @@ using SegmentIndex = std::int32_t;
 inline constexpr Rendition kKeyFrames = -1;  // the first picture of each segment, for trick play
 inline constexpr SegmentIndex kWholeTrack = -1;  // of subtitles, for a page's own <track>
 
-// A segment is about a second of whole blocks. A box has only 2 s in hand, so with longer ones a
-// player would have nothing in reserve.
+using VariantIndex = std::int32_t;  // into Title::variants; 0 for a title that has none
+
+// The title as each of its variants in turn, or else just as it is.
+std::vector<Title> variants_of(const Title& title);
+
+// A film's division into segments of whole blocks.
 class Segments {
  public:
   // Keeps the reference.
@@ -63,12 +67,18 @@ struct Resource {
   Rendition rendition = kMainRendition;  // or the track of subtitles
   SegmentIndex segment = 0;              // of subtitles, the first that they span, or kWholeTrack
   Form form;
+  VariantIndex variant = 0;  // only pictures have any other, since all have the same sound
 
   // From "index.m3u8", "0.m3u8", "key.m3u8", "0-17.ts", "text0.m3u8", "text0-16.vtt", "text0.vtt"
   // and the like. For MP4: "cmaf.m3u8", "manifest.mpd", "cmaf0_1.mp4", "cmaf0_1-17.m4s".
+  // Other variants than the first have such as "v2_0.m3u8" and "cmaf0_v2_0-17.m4s".
   static std::optional<Resource> parse(std::string_view file_name);
   std::string file_name() const;
   bool begins_viewing() const { return kind == Kind::kMaster || kind == Kind::kManifest; }
+  bool is_of_pictures() const {
+    return rendition <= kMainRendition &&
+           (kind == Kind::kPlaylist || kind == Kind::kSegment || kind == Kind::kHeader);
+  }
   bool exists_in(const Title& title) const;
   bool operator==(const Resource&) const = default;
 };
@@ -92,7 +102,8 @@ inline constexpr std::string_view kSteeringManifest =
 // `folder` leads from the master playlist to the viewing's other resources.
 std::string master_playlist(const Title& title, double kbps, std::string_view folder, Start start,
                             Form form = {});
-std::string media_playlist(const Title& title, Rendition rendition, Start start, Form form = {});
+std::string media_playlist(const Title& title, Rendition rendition, Start start, Form form = {},
+                           VariantIndex variant = 0);
 // A segment of subtitles spans four of the picture's. Given one as long as the film, VLC shows
 // nothing for as long as the part that it was told to skip.
 std::string subtitle_playlist(const Title& title, Rendition track, Start start, Form form = {});

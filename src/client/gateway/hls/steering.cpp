@@ -16,11 +16,12 @@ constexpr Seconds kMostHeld = 60;
 }  // namespace
 
 Steering::Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cache)
-    : title_(title.id), timeline_(title.timeline), deck_(deck), cache_(cache), clock_(frame) {}
+    : asset_(title.id), timeline_(title.timeline), deck_(deck), cache_(cache), clock_(frame) {}
 
-void Steering::arrived(Time now, BlockIndex block, Cache::Ref package) {
+void Steering::arrived(Time now, TitleId asset, BlockIndex block, Cache::Ref package) {
+  held_[asset].try_emplace(block, Held{std::move(package), now});
+  if (asset != asset_) return;
   received_.insert(block);
-  held_.try_emplace(block, Held{std::move(package), now});
   const bool follows = follows_soon(block, timeline_.block_of(clock_));
   if (jumping_ && follows && !passed_over_at_) passed_over_at_ = now;
 }
@@ -38,15 +39,19 @@ void Steering::started_at(FrameIndex frame) {
 void Steering::passed_over(Time now, FrameIndex first, FrameIndex count) {
   presented(std::min(first + count, timeline_.extent.last()));
   const BlockIndex block = timeline_.block_of(first);
-  const auto next = held_.upper_bound(block);
-  const bool overtaken = next != held_.end() && follows_soon(next->first, block) &&
+  const auto& held = held_[asset_];
+  const auto next = held.upper_bound(block);
+  const bool overtaken = next != held.end() && follows_soon(next->first, block) &&
                          now >= next->second.since + kRepairTime;
   if (overtaken || block == timeline_.blocks() - 1) given_up_ = {block, now};
 }
 
-Cache::Ref Steering::find(BlockIndex block) const {
-  const auto held = held_.find(block);
-  return held != held_.end() ? held->second.package : cache_.find(title_, block);
+Cache::Ref Steering::find(TitleId asset, BlockIndex block) const {
+  if (const auto blocks = held_.find(asset); blocks != held_.end()) {
+    const auto held = blocks->second.find(block);
+    if (held != blocks->second.end()) return held->second.package;
+  }
+  return cache_.find(asset, block);
 }
 
 bool Steering::follows_soon(BlockIndex later, BlockIndex block) const {
@@ -63,11 +68,20 @@ void Steering::jump(BlockIndex block) {
   deck_.press({Button::kJump, static_cast<double>(clock_)});
 }
 
+void Steering::switch_to(TitleId asset, BlockIndex block) {
+  asset_ = asset;
+  received_ = {};
+  given_up_.reset();
+  deck_.call(Deck::SwitchTo{asset});
+  jump(block);
+  went_back_ = true;  // the box may have left this asset only a moment ago, at a later place
+}
+
 void Steering::bring(Time now, BlockIndex block, Seconds reach) {
   // The cache has dropped it since the box had it, or the box has gone by without it. Or the jump
   // may be waiting its turn, which a second one, with no film on its way, will show.
-  if (!find(block) && (received_.contains(block) || block < timeline_.block_of(clock_) ||
-                       (went_back_ && is_passed_over(now, block)))) {
+  if (!find(asset_, block) && (received_.contains(block) || block < timeline_.block_of(clock_) ||
+                               (went_back_ && is_passed_over(now, block)))) {
     set_paused(true);
     deck_.call(Deck::Signal::kDiscardFilm);
     received_ = {};
@@ -85,7 +99,7 @@ bool Steering::is_gap(Time now, BlockIndex block) const {
 
 bool Steering::is_passed_over(Time now, BlockIndex block) const {
   return jumping_ && block == timeline_.block_of(clock_) && passed_over_at_ &&
-         now >= *passed_over_at_ + kRepairTime && !find(block);
+         now >= *passed_over_at_ + kRepairTime && !find(asset_, block);
 }
 
 // A box cannot start at a gap, so it would never play on to the block.
@@ -99,8 +113,10 @@ void Steering::idle(Seconds asked_until) {
 }
 
 void Steering::release_before(BlockIndex block) {
-  held_.erase(held_.begin(), held_.lower_bound(block));
-  held_.erase(held_.upper_bound(block + timeline_.block_from(kMostHeld)), held_.end());
+  for (auto& [asset, held] : held_) {
+    held.erase(held.begin(), held.lower_bound(block));
+    held.erase(held.upper_bound(block + timeline_.block_from(kMostHeld)), held.end());
+  }
 }
 
 void Steering::set_paused(bool paused) {

@@ -16,15 +16,17 @@ class Steering {
   Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cache);
 
   // From the box.
-  void arrived(Time now, BlockIndex block, Cache::Ref package);
+  void arrived(Time now, TitleId asset, BlockIndex block, Cache::Ref package);
   void presented(FrameIndex frame);
   void started_at(FrameIndex frame);
   void passed_over(Time now, FrameIndex first, FrameIndex count);
 
   Seconds clock() const { return timeline_.time_of(clock_); }
-  Cache::Ref find(BlockIndex block) const;
+  TitleId asset() const { return asset_; }  // that the box brings
+  Cache::Ref find(TitleId asset, BlockIndex block) const;
 
   void jump(BlockIndex block);
+  void switch_to(TitleId asset, BlockIndex block);
   // Beyond its live edge a box would start elsewhere than it was told. It plays on to there.
   void jump_no_further_than(Seconds position) { furthest_ = position; }
   // Sees to it that the block comes within `reach` seconds of play.
@@ -46,7 +48,7 @@ class Steering {
   bool is_stuck_before(BlockIndex block) const;
   void set_paused(bool paused);
 
-  TitleId title_;
+  TitleId asset_;
   const Timeline& timeline_;
   Deck& deck_;
   Cache& cache_;
@@ -58,8 +60,9 @@ class Steering {
   bool paused_ = false;
   std::optional<Time> passed_over_at_;                   // the target of the jump
   std::optional<std::pair<BlockIndex, Time>> given_up_;  // in play, and when
-  BlockSet received_;                       // the box may believe that it still has these
-  absl::btree_map<BlockIndex, Held> held_;  // until the player has taken them
+  BlockSet received_;  // the box may believe that it still has these
+  // By asset, until the player has taken them.
+  std::map<TitleId, absl::btree_map<BlockIndex, Held>> held_;
 };
 
 }  // namespace kvod::gateway::hls

@@ -37,7 +37,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
         }
       } else if (std::exchange(opening, false)) {
         if (!first_frame) session.recall({stored});
-        session.tune(kFilm);
+        session.tune(film);
         at = static_cast<BlockIndex>(first_frame.value_or(stored) / 5);
         box_says({.kind = Kind::kAdmitted, .frame = at * FrameIndex{5}});
       }
@@ -84,6 +84,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void says(Seconds picture) { viewing.hear(now, {picture}); }
 
   Time now;
+  Title film = kFilm;                    // as the box has it
   std::optional<Seconds> start;          // in the URL
   std::optional<FrameIndex> resumed_at;  // the same
   std::string player = "Mozilla/5.0";    // which holds up to 82 s
@@ -103,6 +104,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   std::optional<FrameIndex> first_frame;
   bool paused = false;
   int jumps = 0;
+  int switches = 0;
   Seconds place = -1;
   Place named;
   Time dated;
@@ -121,7 +123,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void play() {
     for (BlockIndex block = at; block < std::min(at + 4, kFilm.timeline.blocks()); ++block) {
       if (lost.contains(block) || !has.insert(block).second) continue;
-      viewing.arrived(now, kFilm.id, block, cache.put(kFilm, block, any_block()));
+      viewing.arrived(now, film.id, block, cache.put(film, block, any_block()));
     }
     if (starting && !has.contains(at)) return;
     if (std::exchange(starting, false)) {
@@ -162,6 +164,11 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
     named = reached.place;
     place = kFilm.timeline.time_of(named.frame);
     dated = reached.at;
+  }
+  void obey(SwitchTo to) {
+    film.become(*film.find_variant(to.asset));
+    has.clear();
+    ++switches;
   }
   void obey(Showing /*showing*/) {}
   void obey(Delivered delivered) { watched = delivered.frames; }

@@ -10,12 +10,16 @@ const char* name_of(AudioCodec codec) {
   return codec == AudioCodec::kAc3 ? "ac-3" : "ec-3";
 }
 
-// It is never under one stream, since hls.js buffers a number of bytes at the rate that it is told,
-// and the more film it holds, the less is known of its place.
+// A player with a choice is told the measured peak. Any other is told at least one stream, since
+// hls.js buffers a number of bytes at that rate, and the more film it holds, the less is known of
+// its place.
 double peak_kbps(const Title& title, double stream_kbps, Rendition rendition) {
   const Seconds segment = Segments(title.timeline).usual_length();
   const double borrowed = title.rate_kbps > 0 ? Title::kMostBorrowed / segment : 0;
-  const double kbps = stream_kbps * std::max(1.0, to_streams(title.rate) * (1 + borrowed));
+  const Variant* variant = title.find_variant(title.id);
+  const double kbps = variant != nullptr
+                          ? variant->peak_kbps
+                          : stream_kbps * std::max(1.0, to_streams(title.rate) * (1 + borrowed));
   // A key frame can be most of its block.
   return rendition == kKeyFrames ? kbps * title.timeline.block_length() / segment : kbps;
 }

@@ -22,11 +22,9 @@ constexpr Duration kGoneAfter = 10s;
 constexpr Duration kLongestPause = 10min;
 constexpr Duration kLongestBetweenHeartbeats = 20s;
 constexpr Duration kHeartbeatDue = 5s;
-constexpr Duration kRenditionInUse = 10s;
 
-constexpr Seconds kMostAhead = 6;          // of the box's clock
-constexpr SegmentIndex kMostInFlight = 2;  // beside the one that a player needs next
-constexpr Seconds kCloseEnough = 2;        // the box need not jump for this
+constexpr Seconds kMostAhead = 6;    // of the box's clock
+constexpr Seconds kCloseEnough = 2;  // the box need not jump for this
 
 // From a box's live edge. The box has film for 2 s beyond it, and a player wants three segments
 // before the playlist's end. The box's clock may have been set back since it named the edge.
@@ -92,6 +90,7 @@ bool Viewing::tick(Time now, bool is_connected) {
 
 void Viewing::tune(const Title& title, std::string folder) {
   title_ = title;
+  if (!title.variants.empty()) variants_ = variants_of(title);
   folder_ = std::move(folder);
 }
 
@@ -129,13 +128,13 @@ void Viewing::presented(Time now, FrameIndex frame) {
 
 void Viewing::arrived(Time now, TitleId title, BlockIndex block, Cache::Ref package) {
   if (session_.stage() == PlayerSession::Stage::kOpening) borrowed_[block] = package;
-  if (!is_admitted() || title != title_.id) return;
+  if (!is_admitted() || !title_.shares_edition_with(title)) return;
   if (!package) {
     session_.quit();
     return refuse_all(
         last_word_.emplace(Answer{Outcome::kNotFound, "this title is not real video"}));
   }
-  steering_->arrived(now, block, std::move(package));
+  steering_->arrived(now, title, block, std::move(package));
   advance(now);
 }
 
@@ -164,7 +163,9 @@ void Viewing::admit(Time now, FrameIndex frame) {
   steering_.emplace(title_, frame, deck_, cache_);
   tracker_.emplace(now, title_.timeline, frame, session_);
   for (const auto& [block, package] : std::exchange(borrowed_, {})) {
-    if (package == cache_.find(title_.id, block)) steering_->arrived(now, block, package);
+    if (package == cache_.find(title_.id, block)) {
+      steering_->arrived(now, title_.id, block, package);
+    }
   }
 }
 
@@ -202,12 +203,16 @@ std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) try {
       request.resource.segment > recorded(now) + kMostInFlight) {
     return Answer{Outcome::kNotFound, "the film has no such track or segment"};
   }
-  if (request.resource.kind == Kind::kSubtitles) return Answer{.subtitles_of = title_.id};
+  if (request.resource.kind == Kind::kSubtitles) return Answer{.subtitles_of = title_.edition_id()};
   if (request.resource.kind == Kind::kKey || request.resource.kind == Kind::kLicence) {
     return licence();
   }
   if (request.resource.kind == Kind::kHeader) return header(now, waiting.request.resource);
   if (request.resource.kind != Kind::kSegment) return playlist(now, request);
+  if (!variants_.empty()) {
+    waiting.request.capacity =
+        request.capacity.at_rate(title_.variants[request.resource.variant].peak_kbps);
+  }
   if (!request.head_only && !std::exchange(waiting.noted, true)) note(now, request);
   return segment(now, request);
 } catch (const Error& error) {
@@ -235,8 +240,10 @@ Answer Viewing::licence() const {
 // Any block has the picture's format. For a track that is silent here, the box looks in the middle
 // of the film. The request names the segment that it waits for, which steers the box.
 std::optional<Answer> Viewing::header(Time now, Resource& resource) {
-  const Encoding known = cache_.encoding_of(title_.id);
-  const Cache::Ref any = cache_.find(title_.id, cache_.next_held(title_.id, 0).value_or(0));
+  const Title& asset =
+      source_of(resource, segments_->first_block(segments_->at(steering_->clock())));
+  const Encoding known = cache_.encoding_of(asset);
+  const Cache::Ref any = cache_.find(asset.id, cache_.next_held(asset.id, 0).value_or(0));
   if (!any) {
     resource.segment = segments_->at(steering_->clock());
     return std::nullopt;
@@ -247,7 +254,7 @@ std::optional<Answer> Viewing::header(Time now, Resource& resource) {
     if (missing && !steering_->is_gap(now, *missing)) return std::nullopt;
   }
   const auto made = std::make_shared<Package>();
-  made->renditions.push_back(cmaf::header(title_, *any, known, resource.rendition));
+  made->renditions.push_back(cmaf::header(asset, *any, known, resource.rendition));
   return Answer{.film = {made->renditions[0]}, .packages = {made}};
 }
 
@@ -267,8 +274,8 @@ Answer Viewing::playlist(Time now, const Request& request) {
                                       request.resource.form)};
   }
   if (request.resource.kind == Kind::kPlaylist) {
-    return {.text =
-                media_playlist(title_, request.resource.rendition, start, request.resource.form)};
+    return {.text = media_playlist(title_, request.resource.rendition, start, request.resource.form,
+                                   request.resource.variant)};
   }
   if (request.in_folder) return entrance(now, request, ".", start);
   tracker_->is_sent_to(start.position);
@@ -302,18 +309,12 @@ Answer Viewing::entrance(Time now, const Request& request, const std::string& fo
   return {.text = dash_manifest(title_, terms)};
 }
 
-bool Viewing::is_seek(const Resource& resource) const {
-  const auto cursor = cursors_.find(resource.rendition);
-  return cursor == cursors_.end() ||
-         std::abs(resource.segment - cursor->second.next) > kMostInFlight;
-}
-
 void Viewing::note(Time now, const Request& request) {
   const Resource& resource = request.resource;
   if (resource.rendition == kKeyFrames && first_missing(resource)) {
     steering_->jump(segments_->first_block(resource.segment));
   }
-  if (resource.rendition == kMainRendition && is_seek(resource)) {
+  if (resource.rendition == kMainRendition && cursors_.is_seek(resource)) {
     tracker_->jumped(now, request);
     gaps_.clear();
     if (std::abs(segments_->start_of(resource.segment) - steering_->clock()) > kCloseEnough) {
@@ -321,7 +322,8 @@ void Viewing::note(Time now, const Request& request) {
     }
   }
   if (resource.rendition == kMainRendition) tracker_->asked(now, request);
-  cursors_[resource.rendition] = {resource.segment + 1, now};
+  if (resource.is_of_pictures()) wanted_ = resource.variant;
+  cursors_.note(now, resource);
 }
 
 // Only a slate tells every player's viewer of a gap. At an error or a mark in the playlist, some
@@ -332,6 +334,8 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
   const bool key_frame = resource.rendition == kKeyFrames;
   Answer answer;
   if (const auto missing = first_missing(resource)) {
+    // The box can find a gap only in the asset that it brings.
+    if (source_of(resource, *missing).id != steering_->asset()) return std::nullopt;
     if (steering_->is_gap(now, *missing)) gaps_.insert(resource.segment);
     if (!gaps_.contains(resource.segment)) return std::nullopt;
     answer = {Outcome::kGap, fmt::format("the film has a gap at {:.2f} s", from)};
@@ -343,10 +347,12 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
   const bool gap = answer.outcome == Outcome::kGap;
   std::size_t bytes = 0;
   for (auto [block, end] = blocks_of(resource); block < end; ++block) {
-    Cache::Ref& package = answer.packages.emplace_back(gap ? slate(block) : steering_->find(block));
+    const Title& asset = source_of(resource, block);
+    Cache::Ref& package =
+        answer.packages.emplace_back(gap ? slate(asset, block) : steering_->find(asset.id, block));
     if (!package) return std::nullopt;  // the cache has dropped it this instant
     if (resource.rendition == kMainRendition) picture_counter_ = package->last_counter;
-    bytes += answer.film.emplace_back(film_of(resource, block, package)).size();
+    bytes += answer.film.emplace_back(film_of(resource, asset, block, package)).size();
   }
   if (resource.rendition == kMainRendition && !request.head_only) {
     tracker_->given(now, request, bytes);
@@ -357,19 +363,35 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
 }
 
 // The package becomes the one that holds the result.
-ByteView Viewing::film_of(const Resource& resource, BlockIndex block, Cache::Ref& package) {
+ByteView Viewing::film_of(const Resource& resource, const Title& asset, BlockIndex block,
+                          Cache::Ref& package) {
   const bool key_frame = resource.rendition == kKeyFrames;
   if (resource.form.is_mp4()) {
-    package = cache_.in_mp4(title_, block, package,
+    package = cache_.in_mp4(asset, block, package,
                             key_frame ? Cache::Part::kKeyFrame : Cache::Part::kWhole);
   }
   const ByteView stream = package->renditions[key_frame ? kMainRendition : resource.rendition];
   return key_frame && !resource.form.is_mp4() ? stream.first(package->key_frame_bytes) : stream;
 }
 
-Cache::Ref Viewing::slate(BlockIndex block) const {
-  const Cache::Ref next = steering_->find(block + 1);
-  return cache_.slate(title_, block,
+const Title& Viewing::variant(VariantIndex index) const {
+  return variants_.empty() ? title_ : variants_.at(index);
+}
+
+// Every variant has the same sound, so that comes from whichever is here.
+const Title& Viewing::source_of(const Resource& resource, BlockIndex block) const {
+  if (resource.is_of_pictures() || variants_.empty()) return variant(resource.variant);
+  const auto is_here = [&](const Title& asset) {
+    return steering_->find(asset.id, block) != nullptr;
+  };
+  if (is_here(variant(wanted_))) return variant(wanted_);
+  const auto other = std::ranges::find_if(variants_, is_here);
+  return other != variants_.end() ? *other : variant(wanted_);
+}
+
+Cache::Ref Viewing::slate(const Title& asset, BlockIndex block) const {
+  const Cache::Ref next = steering_->find(asset.id, block + 1);
+  return cache_.slate(asset, block,
                       {picture_counter_, next ? std::optional(next->first_counter) : std::nullopt});
 }
 
@@ -381,26 +403,33 @@ std::pair<BlockIndex, BlockIndex> Viewing::blocks_of(const Resource& resource) c
 
 std::optional<BlockIndex> Viewing::first_missing(const Resource& resource) const {
   for (auto [block, end] = blocks_of(resource); block < end; ++block) {
-    if (!steering_->find(block)) return block;
+    if (!steering_->find(source_of(resource, block).id, block)) return block;
   }
   return std::nullopt;
 }
 
+// The box brings one variant at a time: that of the longest wait for pictures, or else the last
+// that was asked for.
+void Viewing::follow_variant() {
+  const auto waits = std::ranges::find_if(
+      waiting_, [](const Waiting& waiting) { return waiting.request.resource.is_of_pictures(); });
+  if (waits != waiting_.end()) wanted_ = waits->request.resource.variant;
+  if (variant(wanted_).id == steering_->asset()) return;
+  const SegmentIndex from = waiting_.empty() ? segments_->at(steering_->clock())
+                                             : waiting_.front().request.resource.segment;
+  steering_->switch_to(variant(wanted_).id, segments_->first_block(from));
+  gaps_.clear();
+}
+
 // The box serves the request that has waited longest.
 void Viewing::steer(Time now) {
-  SegmentIndex earliest = segments_->count();
-  SegmentIndex furthest = 0;
-  const auto include = [&](SegmentIndex segment) {
-    earliest = std::min(earliest, segment);
-    furthest = std::max(furthest, segment);
-  };
-  Time newest;
-  for (const auto& [rendition, cursor] : cursors_) newest = std::max(newest, cursor.asked_at);
-  for (const auto& [rendition, cursor] : cursors_) {
-    if (cursor.asked_at + kRenditionInUse >= newest) include(cursor.next);
+  follow_variant();
+  const SegmentIndex shown = segments_->at(tracker_->picture());
+  auto [earliest, furthest] = cursors_.span().value_or(std::pair(shown, shown));
+  for (const Waiting& waiting : waiting_) {
+    earliest = std::min(earliest, waiting.request.resource.segment);
+    furthest = std::max(furthest, waiting.request.resource.segment);
   }
-  if (cursors_.empty()) include(segments_->at(tracker_->picture()));
-  for (const Waiting& waiting : waiting_) include(waiting.request.resource.segment);
   steering_->release_before(segments_->first_block(earliest));
 
   if (waiting_.empty()) return steering_->idle(segments_->start_of(furthest));

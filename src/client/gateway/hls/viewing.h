@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/core/phase.h"
+#include "client/gateway/hls/cursors.h"
 #include "client/gateway/hls/steering.h"
 #include "client/gateway/hls/tracker.h"
 
@@ -38,11 +39,6 @@ class Viewing {
     Time since;
     bool noted = false;
   };
-  // How far the player has asked in one rendition.
-  struct Cursor {
-    SegmentIndex next = 0;
-    Time asked_at;
-  };
   // What the player's last act says of whether it will ask again.
   enum class Parting : std::uint8_t {
     kNone,
@@ -65,13 +61,16 @@ class Viewing {
   Answer playlist(Time now, const Request& request);
   SegmentIndex recorded(Time now) const;
   void note(Time now, const Request& request);
-  bool is_seek(const Resource& resource) const;
   std::optional<Answer> segment(Time now, const Request& request);
-  Cache::Ref slate(BlockIndex block) const;
-  ByteView film_of(const Resource& resource, BlockIndex block, Cache::Ref& package);
+  Cache::Ref slate(const Title& asset, BlockIndex block) const;
+  const Title& variant(VariantIndex index) const;
+  const Title& source_of(const Resource& resource, BlockIndex block) const;
+  ByteView film_of(const Resource& resource, const Title& asset, BlockIndex block,
+                   Cache::Ref& package);
   std::pair<BlockIndex, BlockIndex> blocks_of(const Resource& resource) const;
   std::optional<BlockIndex> first_missing(const Resource& resource) const;
   void steer(Time now);
+  void follow_variant();
 
   double kbps_;
   PlayerSession& session_;
@@ -80,6 +79,7 @@ class Viewing {
 
   std::optional<Answer> last_word_;  // once the viewing is over
   Title title_;
+  std::vector<Title> variants_;  // empty unless it has renditions
   std::string folder_;
   Phase live_edge_ = Phase::already();
   std::optional<Segments> segments_;
@@ -87,7 +87,8 @@ class Viewing {
   std::optional<Tracker> tracker_;
   std::map<BlockIndex, Cache::Ref> borrowed_;  // by the box, before its admission
   std::list<Waiting> waiting_;
-  std::map<Rendition, Cursor> cursors_;
+  Cursors cursors_;
+  VariantIndex wanted_ = 0;      // by the last request for pictures
   std::set<SegmentIndex> gaps_;  // since the last seek, so that all renditions agree
   FrameIndex delivered_ = 0;
   std::uint8_t picture_counter_ = 0;  // of the last package that the player was given

@@ -39,7 +39,10 @@ export class ProtectedPlayer extends PlainPlayer {
     const { signal } = this.stopping;
     // Each audio track has one stream of AAC, which every browser decodes.
     const sounds = [...manifest.querySelectorAll('[contentType=audio]:has([codecs^=mp4a])')];
-    const tracks = [manifest.querySelector('AdaptationSet'), ...sounds.slice(0, 1)];
+    // A film in HEVC may have renditions in H.264.
+    const pictures = [...manifest.querySelectorAll('[contentType=video]')];
+    const playable = pictures.find((track) => MediaSource.isTypeSupported(typeOf(track)));
+    const tracks = [playable ?? pictures[0], ...sounds.slice(0, 1)];
     await this.useClearKey(manifest, tracks, signal);
     const source = new MediaSource();
     this.video.src = URL.createObjectURL(source);

@@ -70,7 +70,7 @@ nlohmann::json describe(const Title& title) {
   }
   const About& about = title.about;
   return {{"name", title.name},
-          {"id", fmt::format("{:016x}", raw(title.id))},
+          {"id", fmt::format("{:016x}", raw(title.edition_id()))},
           {"film", fmt::format("{:016x}", raw(title.viewings_id()))},
           {"frames", title.timeline.extent.end},
           {"place_shift", title.place_shift},

@@ -95,7 +95,7 @@ class Player final : public Outbox, public settop::Screen {
   }
 
   void tune(const Title& title) override {
-    title_ = title.id;
+    title_ = title.edition_id();
     feed_.emplace(title);
   }
 

@@ -59,4 +59,20 @@ std::uint32_t least_kbps(const Cadence& cadence, std::span<const std::size_t> pl
   return low;
 }
 
+// RFC 8216, 4.1, measures a peak over no less than half of a segment, so a last one of a few frames
+// counts as that long.
+std::uint32_t peak_kbps(const Timeline& timeline, std::span<const std::size_t> play_bytes) {
+  const BlockIndex each = timeline.blocks_in_segment();
+  const Seconds usual = timeline.start_of(each);
+  double peak = 0;
+  for (BlockIndex first = 0; first < std::ssize(play_bytes); first += each) {
+    const auto rest = play_bytes.subspan(first);
+    const auto segment = rest.first(std::min<std::size_t>(each, rest.size()));
+    const Seconds length =
+        std::clamp(timeline.length() - timeline.start_of(first), usual / 2, usual);
+    peak = std::max(peak, std::accumulate(segment.begin(), segment.end(), 0.0) / length);
+  }
+  return static_cast<std::uint32_t>(std::ceil(peak / bytes_per_s(1)));
+}
+
 }  // namespace kvod::ingest

@@ -76,4 +76,7 @@ class RateCheck {
 // The least whole rate that passes that check, and is no less than the film's mean.
 std::uint32_t least_kbps(const Cadence& cadence, std::span<const std::size_t> play_bytes);
 
+// The rate of the busiest segment.
+std::uint32_t peak_kbps(const Timeline& timeline, std::span<const std::size_t> play_bytes);
+
 }  // namespace kvod::ingest

@@ -110,6 +110,35 @@ double shrink_to_uhd(const PictureFormat& format) {
   return std::min({1.0, 1.0 * kMostUhdWidth / longer, 1.0 * kMostUhdHeight / shorter});
 }
 
+PictureFormat upright_format(const Film& film) {
+  PictureFormat upright = film.format;
+  if (film.turn.transpose) {
+    std::swap(upright.width, upright.height);
+    upright.pixel_aspect = 1 / upright.pixel_aspect;
+  }
+  return upright;
+}
+
+// It is tagged with the matrix that is usual at its size, so that players which ignore tags are
+// right too.
+PictureFormat scaled_format(const PictureFormat& from, double scale, VideoCodec codec) {
+  const bool hevc = codec == VideoCodec::kHevc;
+  const auto scaled = [scale](int side) {
+    return 2 * std::max(1, static_cast<int>(std::lround(side * scale / 2)));
+  };
+  const bool beyond_709 = from.is_hdr() || from.has_wide_gamut();
+  const bool remapped = beyond_709 && !hevc;
+  PictureFormat to{
+      .width = scaled(from.width),
+      .height = scaled(from.height),
+      .pixels = hevc && (beyond_709 || from.is_deep()) ? AV_PIX_FMT_YUV420P10 : AV_PIX_FMT_YUV420P,
+      .pixel_aspect = from.pixel_aspect,
+      .primaries = remapped ? AVCOL_PRI_BT709 : from.primaries,
+      .transfer = remapped ? AVCOL_TRC_BT709 : from.transfer};
+  to.matrix = hevc && beyond_709 ? AVCOL_SPC_BT2020_NCL : usual_matrix(to.width, to.height);
+  return to;
+}
+
 bool is_hevc(const Film& film) {
   return film.tracks.picture[0]->pictures.codec == AV_CODEC_ID_HEVC;
 }
@@ -197,17 +226,28 @@ Recipe transcoding(const Film& film, const Limits& limits, double share) {
                           {.end = frames_of(film)}};
   const std::vector<Recipe::Sound> sound = plan_sound(film, kbps, false);
   const Recipe::Encoding encoding = encoding_within(timeline, sound, kbps, share);
-  PictureFormat upright = film.format;
-  if (film.turn.transpose) {
-    std::swap(upright.width, upright.height);
-    upright.pixel_aspect = 1 / upright.pixel_aspect;
-  }
   Recipe recipe{.timeline = timeline,
-                .format = encoded_format(upright, encoding.kbps, fps, codec),
+                .format = encoded_format(upright_format(film), encoding.kbps, fps, codec),
                 .encoding = encoding,
                 .sound = sound,
                 .codec = codec,
                 .most_kbps = kbps};
+  recipe.encoding = within_appetite(film, recipe);
+  return recipe;
+}
+
+Recipe rendition_of(const Recipe& main, const Film& film, const Limits& limits, int lines,
+                    double kbps, double share) {
+  const double lacking = kbps / 2 - video_kbps(main.sound, av_q2d(film.rate), kbps);
+  const PictureFormat upright = upright_format(film);
+  const auto [shorter, longer] = std::minmax(upright.width, upright.height);
+  const double scale = std::min({1.0, 1.0 * lines / shorter, std::ceil(lines * 16.0 / 9) / longer});
+  Recipe recipe = main;
+  recipe.codec = VideoCodec::kH264;
+  recipe.format = scaled_format(upright, scale, recipe.codec);
+  recipe.most_kbps =
+      std::min(std::ceil(kbps + std::max(0.0, lacking) / kPacketPayloadShare), limits.most_kbps());
+  recipe.encoding = encoding_within(recipe.timeline, recipe.sound, recipe.most_kbps, share);
   recipe.encoding = within_appetite(film, recipe);
   return recipe;
 }
@@ -237,27 +277,12 @@ Recipe::Encoding encoding_within(const Cadence& cadence, const std::vector<Recip
   return {std::min(share * room - buffer / window, buffer * fps), buffer};
 }
 
-// It is tagged with the matrix that is usual at its size, so that players which ignore tags are
-// right too.
 PictureFormat encoded_format(const PictureFormat& from, double kbps, double fps, VideoCodec codec) {
   const bool hevc = codec == VideoCodec::kHevc;
   const double most_pixels = kbps * 1000 / fps / least_bits_per_pixel(codec);
   const double scale = std::min(hevc ? shrink_to_uhd(from) : shrink_to_hd(from),
                                 std::sqrt(most_pixels / static_cast<double>(from.area())));
-  const auto scaled = [scale](int side) {
-    return 2 * std::max(1, static_cast<int>(std::lround(side * scale / 2)));
-  };
-  const bool beyond_709 = from.is_hdr() || from.has_wide_gamut();
-  const bool remapped = beyond_709 && !hevc;
-  PictureFormat to{
-      .width = scaled(from.width),
-      .height = scaled(from.height),
-      .pixels = hevc && (beyond_709 || from.is_deep()) ? AV_PIX_FMT_YUV420P10 : AV_PIX_FMT_YUV420P,
-      .pixel_aspect = from.pixel_aspect,
-      .primaries = remapped ? AVCOL_PRI_BT709 : from.primaries,
-      .transfer = remapped ? AVCOL_TRC_BT709 : from.transfer};
-  to.matrix = hevc && beyond_709 ? AVCOL_SPC_BT2020_NCL : usual_matrix(to.width, to.height);
-  return to;
+  return scaled_format(from, scale, codec);
 }
 
 }  // namespace kvod::ingest

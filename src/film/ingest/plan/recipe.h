@@ -44,7 +44,13 @@ Recipe copying(const Film& film, const Limits& limits);
 // Aims at `share` of what the limits leave for pictures. Throws Error if that is too little.
 Recipe transcoding(const Film& film, const Limits& limits, double share);
 
-// The steps of that, which a live feed takes too. The first sets the rate of all that is encoded.
+// The same blocks, times and sound as `main` has, with pictures in H.264 that fit a screen of 16:9
+// and so many lines. It takes `kbps` in all, or more if that leaves the pictures under half of it.
+Recipe rendition_of(const Recipe& main, const Film& film, const Limits& limits, int lines,
+                    double kbps, double share);
+
+// The steps of a transcoding, which a live feed takes too. The first sets the rate of all that is
+// encoded.
 void share_out_sound(std::vector<Recipe::Sound>& sound, double stream_kbps);
 Recipe::Encoding encoding_within(const Cadence& cadence, const std::vector<Recipe::Sound>& sound,
                                  double stream_kbps, double share);

@@ -16,6 +16,7 @@ class Draft {
   void add(ByteView play, ByteView scan);
   // Passes on every block, and returns the rate in kbit/s that carries both tracks.
   std::uint32_t finish(const Packer::Sink& sink, const std::function<void(double)>& progress) const;
+  std::uint32_t peak_kbps() const { return ingest::peak_kbps(recipe_.timeline, play_bytes_); }
 
  private:
   const Recipe& recipe_;

@@ -122,6 +122,7 @@ class EncodedPictures : public Pictures {
  public:
   EncodedPictures(const Film& film, const Recipe& recipe)
       : timeline_(recipe.timeline),
+        decoded_early_(ts::to_ticks(recipe.decoded_early)),
         gaps_(film.gaps),
         slate_(gaps_.empty() ? nullptr : ts::draw_slate(recipe.format.width, recipe.format.height)),
         converter_(
@@ -136,9 +137,9 @@ class EncodedPictures : public Pictures {
   std::optional<ts::Frame> next() override {
     const av::Owned<AVPacket> packet = next_packet(*encoder_, [this] { return next_frame(); });
     if (!packet) return std::nullopt;
-    return ts::Frame{
-        .picture = av::to_bytes(*packet),
-        .shown_as = static_cast<std::size_t>(packet->pts % timeline_.frames_per_block)};
+    return ts::Frame{.picture = av::to_bytes(*packet),
+                     .shown_as = static_cast<std::size_t>(packet->pts % timeline_.frames_per_block),
+                     .decoded_early = decoded_early_};
   }
 
  private:
@@ -167,6 +168,7 @@ class EncodedPictures : public Pictures {
   }
 
   const Timeline& timeline_;
+  ts::Ticks decoded_early_;
   std::span<const Gap> gaps_;  // that are not yet past
   av::Owned<AVFrame> slate_;
   Captions captions_;

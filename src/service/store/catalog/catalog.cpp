@@ -234,22 +234,27 @@ Film Catalog::introduce(TitleId asset, FilmKey film, const Change& change,
                         std::string_view poster) {
   // The upper half of an asset's id is the lower half of its master's hash.
   const Json twins = keys_under(keys::made_from(raw(asset) >> 32));
+  std::vector<Asset> assets{{.id = asset}};  // the change will show its renditions
   while (true) {
     prepare_to_change();
     // Read before the film, since a late copy of our own request may yet list the asset.
-    const bool is_awaited =
-        client_->read(keys::arriving(asset)) && !client_->read(keys::purged(asset));
+    const bool was_awaited = std::ranges::all_of(assets, [this](const Asset& each) {
+      return client_->read(keys::arriving(each.id)) && !client_->read(keys::purged(each.id));
+    });
     Transaction transaction = begin(film);
     if (transaction.film.editions.contains(asset)) return transaction.film;
-    if (!is_awaited) {
+    if (!was_awaited) {
       throw Error("another ingest has taken over, or the store was lost meanwhile; try again");
     }
-    transaction.conditions.push_back(exists(keys::arriving(asset)));
-    transaction.conditions.push_back(is_absent(keys::purged(asset)));
     if (client_->read_all(twins).empty()) transaction.conditions.push_back(last_changed(twins, 0));
-    transaction.writes.push_back(erase(one_key(keys::arriving(asset))));
     change(transaction.film);
     ensure(transaction.film.editions.contains(asset), "the change lists the asset");
+    assets = transaction.film.editions.at(asset).assets();
+    for (const Asset& each : assets) {
+      transaction.conditions.push_back(exists(keys::arriving(each.id)));
+      transaction.conditions.push_back(is_absent(keys::purged(each.id)));
+      transaction.writes.push_back(erase(one_key(keys::arriving(each.id))));
+    }
     if (commit(transaction, poster)) return transaction.film;
   }
 }
@@ -289,8 +294,13 @@ std::optional<Title> Catalog::find(std::string_view name) {
 std::optional<Title> Catalog::find(TitleId id) {
   const std::optional<Entry> listed = client_->read(keys::listed(id));
   const auto film = listed ? read_film(*client_, decode_name(listed->value)) : std::nullopt;
-  if (!film || !film->editions.contains(id)) return std::nullopt;
-  return film->title(film->editions.at(id));
+  if (!film) return std::nullopt;
+  for (const auto& [main, edition] : film->editions) {
+    for (const Title& title : film->titles(edition)) {
+      if (title.id == id) return title;
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<Film> Catalog::find_films(const std::vector<std::string>& names,
@@ -392,8 +402,12 @@ void Catalog::purge(const Title& edition) {
     if (film.is_on_view() && film.current.value == edition.id) {
       throw Error("'{}' is on view: retire it first", film.name.value);
     }
-    if (film.editions.erase(edition.id) == 0) return;
-    transaction.writes = {mark_purged(edition.id), detach_all(edition.id)};
+    const auto erased = film.editions.extract(edition.id);
+    if (!erased) return;
+    for (const Asset& asset : erased.mapped().assets()) {
+      transaction.writes.push_back(mark_purged(asset.id));
+    }
+    transaction.writes.push_back(detach_all(edition.id));
     commit(transaction, {});
   }
 }

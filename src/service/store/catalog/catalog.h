@@ -60,8 +60,8 @@ class Catalog {
 
   // Says that copies of an asset are being placed, so that they can be found if it is never listed.
   void announce(TitleId asset, const std::string& film_id);
-  // Like amend(), for a change that lists an announced asset. A film that is not there yet is
-  // given to `change` with only its key.
+  // Like amend(), for a change that lists an announced asset, with any renditions that were
+  // announced too. A film that is not there yet is given to `change` with only its key.
   Film introduce(TitleId asset, FilmKey film, const Change& change, std::string_view poster = {});
   // Unless the asset is listed, sees to it that it never will be, and has its copies deleted.
   void abandon(TitleId asset);

@@ -36,8 +36,10 @@ std::vector<TitleId> put_into(Directory& directory, std::string_view key, std::s
     Film film = decode_film(value);
     film.drop_editions(directory.purged);
     for (const auto& [asset, edition] : film.editions) {
-      directory.put(film.title(edition));
-      titles.push_back(asset);
+      for (Title& title : film.titles(edition)) {
+        titles.push_back(title.id);
+        directory.put(std::move(title));
+      }
     }
   }
   if (key.starts_with(keys::kOldTitles)) throw Error("a title of an earlier release is damaged");

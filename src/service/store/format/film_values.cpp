@@ -9,11 +9,33 @@
 namespace kvod::store {
 namespace {
 
+// An edition's message has the same fields for its main asset as a rendition's has.
+void write_asset(const Asset& asset, auto& out) {
+  out.set_id(raw(asset.id));
+  out.set_key(asset.key.data(), asset.key.size());
+  out.set_rate_kbps(asset.rate_kbps);
+  out.set_peak_kbps(asset.peak_kbps);
+  if (asset.video != VideoTraits{}) asset.video.write(*out.mutable_video());
+}
+
+Asset read_asset(const auto& in) {
+  if (in.id() == 0 || in.key().size() != sizeof(Key)) throw Error("a title lacks an id or a key");
+  Asset asset{.id = TitleId{in.id()},
+              .rate_kbps = in.rate_kbps(),
+              .video = VideoTraits::read(in.video()),
+              .peak_kbps = in.peak_kbps()};
+  std::ranges::copy(in.key(), asset.key.begin());
+  return asset;
+}
+
 void write_edition(const Edition& edition, stored::Edition& out) {
-  out.set_id(raw(edition.asset.id));
-  out.set_key(edition.asset.key.data(), edition.asset.key.size());
-  out.set_rate_kbps(edition.asset.rate_kbps);
-  if (edition.asset.video != VideoTraits{}) edition.asset.video.write(*out.mutable_video());
+  write_asset(edition.asset, out);
+  for (const auto& [asset, order] : edition.renditions) {
+    stored::Edition::Rendition& rendition = *out.add_renditions();
+    write_asset(asset, rendition);
+    rendition.set_ordered_lines(order.lines);
+    rendition.set_ordered_kbps(order.kbps);
+  }
   out.set_frames(edition.timeline.extent.end);
   out.set_frames_per_block(edition.timeline.frames_per_block);
   out.set_rate_num(edition.timeline.rate_num);
@@ -129,9 +151,7 @@ Protection read_protection(const stored::Protection& in) {
 
 Edition read_edition(const stored::Edition& in) {
   Edition edition{
-      .asset = {.id = TitleId{in.id()},
-                .rate_kbps = in.rate_kbps(),
-                .video = VideoTraits::read(in.video())},
+      .asset = read_asset(in),
       .timeline = {{in.frames_per_block(), in.rate_num(), in.rate_den()}, {.end = in.frames()}},
       .audio_tracks = {in.audio_tracks().begin(), in.audio_tracks().end()},
       .captions = {in.cea608(), in.cea708()},
@@ -144,10 +164,11 @@ Edition read_edition(const stored::Edition& in) {
   if (in.has_live_since_ms()) {
     edition.timeline.extent.live_since.emplace(std::chrono::milliseconds(in.live_since_ms()));
   }
-  if (in.id() == 0 || in.key().size() != sizeof(Key) || !edition.timeline.is_sound()) {
-    throw Error("a title lacks an id, a key, frames or a frame rate");
+  if (!edition.timeline.is_sound()) throw Error("a title lacks frames or a frame rate");
+  for (const auto& rendition : in.renditions()) {
+    edition.renditions.push_back(
+        {read_asset(rendition), {rendition.ordered_lines(), rendition.ordered_kbps()}});
   }
-  std::ranges::copy(in.key(), edition.asset.key.begin());
   for (const auto& track : in.audio_traits()) {
     edition.audio_traits.push_back(AudioTraits::read(track));
   }
@@ -256,7 +277,9 @@ Entries index_of(const Film& film) {
   add(keys::called(canonical(film.name.value), film.key));
   for (const std::string& name : film.delivered_as) add(keys::called(name, film.key));
   for (const MasterHash master : film.masters) add(keys::made_from(lower_half(master), film.key));
-  for (const auto& [id, edition] : film.editions) add(keys::listed(id));
+  for (const auto& [id, edition] : film.editions) {
+    for (const Asset& asset : edition.assets()) add(keys::listed(asset.id));
+  }
   return index;
 }
 
