@@ -193,8 +193,8 @@ def test_only_a_box_gets_it_without_encryption(cluster, tmp_path):
     assert (tmp_path / "box.ts").stat().st_size > 0
 
 
-def write_cpix(file, system):
-    """With the key for sound first. Each key's bytes are its number."""
+def write_cpix(file, system, times=1):
+    """With the key for sound first. Each key's bytes are so many times its number."""
     def coded(data):
         return base64.encodebytes(data).decode()
 
@@ -202,7 +202,7 @@ def write_cpix(file, system):
     tag = b'#EXT-X-KEY:METHOD=SAMPLE-AES-CTR,URI="data:,hi",KEYFORMAT="vendor"\n'
     parts = [f"""
       <c:ContentKey kid="{uuid.UUID(int=number)}" commonEncryptionScheme="cenc"><c:Data><p:Secret>
-        <p:PlainValue>{coded(bytes([number] * 16))}</p:PlainValue>
+        <p:PlainValue>{coded(bytes([times * number] * 16))}</p:PlainValue>
       </p:Secret></c:Data></c:ContentKey>
       <c:DRMSystem kid="{uuid.UUID(int=number)}" systemId="{str(system).upper()}">
         <c:PSSH>{coded(pssh)}</c:PSSH>
@@ -235,6 +235,30 @@ def test_a_vendors_keys_are_used_and_given_out_only_if_its_file_names_clearkey(
         playlist = manifest.get(header[:-3] + "m3u8")[1]
         assert re.findall(rb'KEYFORMAT="(.*)"', playlist) == [b"vendor"]
         assert manifest.get(header[:-3] + "key")[0] == 403
+
+
+def test_a_key_that_is_corrected_under_its_id_opens_the_film(cluster, tmp_path):
+    def is_exact_with(key):
+        manifest = Manifest(dash_url(cluster, next(subscribers), title="corrected"))
+        part = manifest.save(tmp_path / "part.mp4", 0, [0])
+        return pictures_of(*with_key(key.hex(), part)) == pictures_of("-i", master)[:24]
+
+    master = make_small_film(tmp_path / "corrected.mp4", 4)
+    cluster.kvod("ingest", master)
+    for times in 1, 3:
+        write_cpix(tmp_path / "keys.cpix", CLEAR_KEY, times)
+        cluster.kvod("titles", "protect", "corrected", "--cpix", tmp_path / "keys.cpix")
+        wait_until(lambda: is_exact_with(bytes([2 * times] * 16)))
+
+
+def test_the_track_of_subtitles_that_the_page_asks_for_stays_readable(cluster, tmp_path):
+    (tmp_path / "words.srt").write_text("1\n00:00:01,000 --> 00:00:03,000\nBonjour\n")
+    ffmpeg("-i", make_small_film(tmp_path / "bare.mp4", 4), "-i", tmp_path / "words.srt", "-c",
+           "copy", tmp_path / "subtitled.mkv")
+    cluster.kvod("ingest", tmp_path / "subtitled.mkv", "--protect")
+    manifest = Manifest(dash_url(cluster, next(subscribers), title="subtitled"))
+    folder = manifest.names(0, [])[0].split("/")[0]
+    assert b"Bonjour" in manifest.get(f"{folder}/text0.vtt")[1]
 
 
 def test_no_ingest_takes_protection_away_or_changes_its_keys(cluster, tmp_path):

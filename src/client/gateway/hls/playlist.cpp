@@ -3,9 +3,10 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
-#include <boost/crc.hpp>
+#include <boost/endian/conversion.hpp>
 
 #include "client/gateway/hls/cmaf.h"
 #include "film/media/ts/muxer.h"
@@ -133,15 +134,18 @@ Seconds Segments::start_of(SegmentIndex segment) const {
   return std::min(timeline_.start_of(first_block(segment)), timeline_.length());
 }
 
+// A secret may be corrected under its old id, so it counts too. A CRC would give away bits of it.
 Form Form::mp4_of(const Title& title) {
   if (!title.protection) return {Container::kMp4};
-  boost::crc_32_type crc;
-  crc.process_byte(raw(title.protection->scheme));
+  Bytes all{raw(title.protection->scheme)};
   for (const ContentKey& key : title.protection->keys) {
-    crc.process_bytes(key.id.data(), key.id.size());
-    crc.process_bytes(key.constant_iv.data(), key.constant_iv.size());
+    for (const Uuid& part : {key.id, key.constant_iv, key.secret}) {
+      std::ranges::copy(part, std::back_inserter(all));
+    }
   }
-  return {Container::kMp4, crc.checksum() | 1};
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(all.data(), all.size(), digest.data());
+  return {Container::kMp4, boost::endian::load_big_u32(digest.data()) | 1};
 }
 
 std::optional<Resource> Resource::parse(std::string_view file_name) {

@@ -220,6 +220,7 @@ std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) try {
 }
 
 std::optional<Answer> Viewing::refusal_of(const Resource& resource) const {
+  if (resource.kind == Kind::kSubtitles) return std::nullopt;  // which are never encrypted
   if (title_.protection && !resource.form.is_mp4()) {
     return Answer{Outcome::kForbidden, Protection::kOnlyEncrypted};
   }
