@@ -29,6 +29,7 @@ void async_teardown(boost::beast::role_type role, Channel& channel, Handler&& ha
 }
 
 }  // namespace kvod::gateway
+#include "protocol/auth/grant.h"
 
 namespace kvod::gateway::web {
 namespace {
@@ -165,6 +166,11 @@ class Player final : public Outbox, public settop::Screen {
                          token->claim.screen_id() == pass->token.claim.screen_id();
     if (!goes_on) token = services_.check_token(opening->token);
     if (!token) return refuse(services_.fault_of_token(opening->token));
+    // A node that is cut from the store may not have heard that the film is protected.
+    const auto granted = goes_on ? auth::Grant::read(pass->grant) : std::nullopt;
+    const std::optional<Title> listed =
+        granted ? services_.library.find(granted->title) : services_.library.find(opening->title);
+    if (listed && listed->protection) return refuse(Protection::kOnlyEncrypted);
 
     channel_->keep_open();
     pass_.token = *token;
