@@ -63,6 +63,15 @@ struct Extent {
   FrameIndex first = 0;
   FrameIndex end = 0;
   std::optional<Date> live_since;  // when frame 0 was on the air
+  bool is_planned = false;         // `end` may yet be moved, so nobody who gets there has finished
+
+  // Of two copies of a programme's extent, whether this is the later one. A planned end only moves
+  // later, and a recorded one only sooner.
+  bool supersedes(const Extent& other) const {
+    if (!live_since) return false;
+    if (is_planned != other.is_planned) return other.is_planned;
+    return is_planned ? end > other.end : end < other.end;
+  }
 
   bool empty() const { return end <= first; }
   FrameIndex last() const { return end - 1; }
