@@ -22,7 +22,7 @@ constexpr Metric kMetrics[] = {
     {"/uptime_s", "uptime_seconds", "Time since the node started."},
     {"/cpu_s", "cpu_seconds_total", "User and system time."},
     {"/peak_memory_bytes", "peak_memory_bytes", "The most memory that the process has held."},
-    {"/titles", "titles", "Titles in the catalog, as this node knows it."},
+    {"/titles", "titles", "Titles and renditions in the catalog, as this node knows it."},
     {"/budget/streams", "budget_streams", "The most that the node may send, in streams."},
     {"/budget/stream_bytes_per_s", "stream_bytes_per_second", "The payload rate of one stream."},
     {"/budget/buffer_s", "budget_buffer_seconds", "The most film that the synch buffer may hold."},

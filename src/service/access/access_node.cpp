@@ -209,6 +209,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   const transport::Links& links() const { return links_; }
   Gauges& gauges() { return gauges_; }
   const SynchBuffer& buffer() const { return buffer_; }
+  const Directory& directory() const { return directory_; }
   const SessionTable& sessions() const { return sessions_.table(); }
   sharing::AccessPolicy& policy() { return policy_; }
 
@@ -454,7 +455,10 @@ std::vector<SessionView> AccessNode::sessions_of(SubscriberId subscriber, Time n
 }
 
 std::vector<std::pair<TitleId, std::size_t>> AccessNode::top_titles(std::size_t count) const {
-  const std::map<TitleId, std::size_t> counts = state_->sessions().count_by_title();
+  std::map<TitleId, std::size_t> counts;
+  for (const auto& [asset, viewers] : state_->sessions().count_by_title()) {
+    counts[state_->directory().edition_of(asset)] += viewers;
+  }
   std::vector<std::pair<TitleId, std::size_t>> top(counts.begin(), counts.end());
   std::ranges::stable_sort(top, std::greater{}, [](const auto& title) { return title.second; });
   top.resize(std::min(top.size(), count));
