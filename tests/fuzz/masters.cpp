@@ -103,8 +103,9 @@ bool closed_captions(Dice& dice) {
 }
 
 bool ladder_option(Dice& dice) try {
-  std::string text = "1080p:5000,360p:700,720p:2200";
-  mutate_text(dice, text);
+  std::string text = "720p:2200";
+  while (dice.one_in(2)) text += fmt::format(",{}p:{}", 2 * dice.below(600), dice.below(6000));
+  while (dice.one_in(2)) mutate_text(dice, text);
   const store::Ladder ladder = ingest::parse_ladder(text);
   ensure(ladder.size() <= Title::kMostRenditions, "a ladder fits its datagrams");
   std::uint64_t above_kbps = UINT64_MAX;
