@@ -131,6 +131,7 @@ bool list_live_edition(const Order& order, const Site& site) {
   // With a title in it, a store that has lost its data could no longer take a backup.
   if (!orders.has(order.id())) throw Error("the store has lost its order, and needs a restore");
   for (const store::Film& film : catalog.find_films({order.film_id()})) {
+    if (film.key == title.film_key()) continue;  // the other recorder has just listed it
     if (film.has_id(order.film_id())) title.film_id = store::distinct_id(order.film_id(), title.id);
   }
   catalog.publish(title, Orders::key_of(order.id()));
