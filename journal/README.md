@@ -184,6 +184,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Lying with the right keys](lying-with-the-right-keys.md)
 - [A test run that fits two cores](a-test-run-that-fits-two-cores.md)
 - [A test run in fifteen minutes](a-test-run-in-fifteen-minutes.md)
+- [Tests that failed by chance](tests-that-failed-by-chance.md)
 
 ## Audits
 
