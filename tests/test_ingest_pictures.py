@@ -152,7 +152,7 @@ def test_dolby_vision_with_no_ordinary_picture_is_refused(bench, name):
                                           ("2160x3840", (1080, 1920))])
 def test_a_large_picture_is_shrunk_to_hd(bench, size, wanted):
     film = make(bench / "a.mp4", *counter(0.12, size=size), *RECODED, "-preset", "ultrafast")
-    picture = pictures(bench.ingest(film, "--codec", "h264"))[0]
+    picture = pictures(bench.ingest(film))[0]
     assert (picture["width"], picture["height"]) == wanted
     assert bench.named(f"scaled {size}")
 

@@ -156,7 +156,8 @@ void require(bool holds, std::string_view otherwise) {
   if (!holds) throw DoesNotFit("{}", otherwise);
 }
 
-void require_plain_pictures(const Film& film, std::optional<VideoCodec> chosen) {
+void require_plain_pictures(const Film& film, const Limits& limits) {
+  const std::optional<VideoCodec> chosen = limits.choices.codec;
   const Stream& stream = *film.tracks.picture[0];
   require(
       stream.plain,
@@ -171,7 +172,8 @@ void require_plain_pictures(const Film& film, std::optional<VideoCodec> chosen) 
   require(film.turn == Turn(), "it is not upright");
   require(is_hevc(film) || (!film.format.is_hdr() && !film.format.has_wide_gamut()),
           "its colours are beyond BT.709");
-  require(chosen != VideoCodec::kH264 || shrink_to_hd(film.format) >= 1, "it is larger than HD");
+  const bool may_be_large = is_hevc(film) || codec_to_encode(film, limits) == VideoCodec::kHevc;
+  require(may_be_large || shrink_to_hd(film.format) >= 1, "it is larger than HD");
   require(shrink_to_uhd(film.format) >= 1, "it is larger than 4K");
   // Trimming a file without encoding it leaves pictures that are decoded but never shown.
   require(stream.packets == std::ssize(stream.stamps), "it has hidden pictures");
@@ -202,7 +204,7 @@ Timeline divide_at_key_frames(const Film& film, Seconds longest_block) {
 }  // namespace
 
 Recipe copying(const Film& film, const Limits& limits) {
-  require_plain_pictures(film, limits.choices.codec);
+  require_plain_pictures(film, limits);
   const Timeline timeline = divide_at_key_frames(film, limits.longest_block);
   const Seconds decoded_early = timeline.time_of(film.tracks.picture[0]->pictures.held_back);
   require(media::ts::to_ticks(decoded_early) <= media::ts::Muxer::kEarliestDecoding,
