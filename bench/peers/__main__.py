@@ -118,7 +118,7 @@ if arguments.only in (None, "flash"):
 if arguments.only in (None, "hls"):
     compare_hls(arguments.viewers)
 if arguments.only in (None, "dash"):
-    compare_dash(arguments.viewers // 4)  # one Python process decrypts for all of them
+    compare_dash(arguments.viewers)
 if arguments.only in (None, "files"):
     read_real_files()
 if arguments.only in (None, "repair"):

@@ -112,6 +112,8 @@ class Gateway:
 
 @contextlib.contextmanager
 def running(*ingest_options: str) -> Iterator[Gateway]:
+    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with tempfile.TemporaryDirectory() as folder:
         command = [str(ROOT / "build" / "kvod"), "up", "--json", "--state", folder]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as cluster:
@@ -129,8 +131,6 @@ def measure(viewers: int, spread_s: float, rush: bool = False) -> Result:
 
     In a rush they all come within a second, to a gateway that has one core.
     """
-    most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     draw = random.Random(1)
     with running() as gateway, ThreadPoolExecutor(viewers) as pool:
         with ThreadPoolExecutor(8) as few:
