@@ -95,3 +95,13 @@ def test_shaka_player_has_a_subtitle_at_its_time(cluster, tmp_path, url_of):
             "const [cue] = [...video.textTracks].flatMap((track) => [...track.cues ?? []]);"
             "return cue && [cue.text, cue.startTime, cue.endTime]"))
         assert cue == [name, pytest.approx(1, abs=0.01), pytest.approx(3.5, abs=0.01)]
+
+
+def test_silence_after_a_track_has_ended_is_timed_by_that_tracks_own_rate(cluster, tmp_path):
+    ffmpeg("-f", "lavfi", "-i", "testsrc2=s=160x90:d=40", "-f", "lavfi", "-i", "sine=r=44100:d=5",
+           "-c:v", "libx264", "-preset", "ultrafast", "-g", 12, "-ac", 2, tmp_path / "tail.mp4")
+    cluster.kvod("ingest", tmp_path / "tail.mp4")
+    manifest = Manifest(dash_url(cluster, 44, title="tail") + "&start=30")
+    sound = ffprobe(manifest.save(tmp_path / "sound.mp4", 1, [32]), "-show_streams")["streams"][0]
+    assert sound["sample_rate"] == "44100"
+    assert float(sound["start_time"]) == pytest.approx(32 * 0.96, abs=0.1)

@@ -52,12 +52,13 @@ Cache::Ref Cache::find(TitleId title, BlockIndex block) const {
 }
 
 Cache::Ref Cache::in_mp4(const Title& title, BlockIndex block, const Ref& package, Part part) {
+  const Encoding encoding = encoding_of(title);
   const auto make = [&] {
     return part == Part::kKeyFrame ? cmaf::key_frame(title, block, *package)
-                                   : cmaf::fragments(title, block, *package, encoding_of(title));
+                                   : cmaf::fragments(title, block, *package, encoding);
   };
   if (package != find(title.id, block)) return std::make_shared<Package>(make());
-  const Mp4Name name{title.id, block, part, Form::mp4_of(title).checksum};
+  const Mp4Name name{title.id, block, part, Form::mp4_of(title).checksum, encoding.sounds.size()};
   if (Ref known = find(in_mp4_, name)) return known;
   return keep(in_mp4_, name, make());
 }

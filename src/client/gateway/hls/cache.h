@@ -45,7 +45,9 @@ class Cache {
 
  private:
   using Name = std::pair<TitleId, BlockIndex>;
-  using Mp4Name = std::tuple<TitleId, BlockIndex, Part, std::uint32_t>;  // with Form::checksum
+  // With Form::checksum, and the number of sounds whose formats were known. Silence is timed by a
+  // guess until then.
+  using Mp4Name = std::tuple<TitleId, BlockIndex, Part, std::uint32_t, std::size_t>;
   template <typename Label>
   using Shelf = absl::btree_map<Label, std::weak_ptr<const Package>>;
 

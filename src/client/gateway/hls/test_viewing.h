@@ -64,6 +64,15 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
     for (const Time until = now + patience; !answer && now < until;) run(500ms);
     return answer;
   }
+  // The request stays open for as long as the result is kept.
+  std::shared_ptr<Request::Reply> leave_open(SegmentIndex segment, Seconds buffered) {
+    auto reply = std::make_shared<Request::Reply>([](const Answer& /*given*/) {});
+    viewing.ask(now, {.resource = {Resource::Kind::kSegment, 0, segment},
+                      .cmcd = {buffered},
+                      .in_folder = true,
+                      .reply = reply});
+    return reply;
+  }
   Outcome fetch(SegmentIndex first, SegmentIndex end) {
     for (; first < end; ++first) {
       const Outcome outcome = get({Resource::Kind::kSegment, 0, first}).value().outcome;

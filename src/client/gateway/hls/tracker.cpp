@@ -56,13 +56,13 @@ void Tracker::begin(const Request& request) {
   if (segment == 0) session_.began_unasked();
 }
 
-void Tracker::asked(Time now, const Request& request) {
+void Tracker::asked(Time now, const Request& request, SegmentIndex first_lacking) {
   ends_at_ = kNever;
   const auto [buffered, starved] = request.cmcd;
   if (source_ == Source::kPage) return;
   source_ = buffered ? Source::kCmcd : Source::kFetches;
   if (!buffered) return;
-  const Seconds said = std::max(0.0, segments_.start_of(request.resource.segment) - *buffered);
+  const Seconds said = std::max(0.0, segments_.start_of(first_lacking) - *buffered);
   const bool leads_in = said < picture_ && said > picture_ - kLeadIn && *buffered < kLeadIn;
   if (!leads_in && std::abs(said - picture_) > kLeastMove) {
     picture_ = said;

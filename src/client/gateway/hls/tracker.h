@@ -17,7 +17,7 @@ class Tracker {
 
   // These three are about segments of the picture.
   void jumped(Time now, const Request& request);  // the first, or one that follows no other
-  void asked(Time now, const Request& request);
+  void asked(Time now, const Request& request, SegmentIndex first_lacking);
   void given(Time now, const Request& request, std::size_t bytes);
 
   void hear(Time now, const PageReport& report);

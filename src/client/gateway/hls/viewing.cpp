@@ -207,7 +207,7 @@ std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) try {
   if (request.resource.kind == Kind::kKey || request.resource.kind == Kind::kLicence) {
     return licence();
   }
-  if (request.resource.kind == Kind::kHeader) return header(now, waiting.request.resource);
+  if (request.resource.kind == Kind::kHeader) return header(now, waiting);
   if (request.resource.kind != Kind::kSegment) return playlist(now, request);
   if (!variants_.empty()) {
     waiting.request.capacity =
@@ -239,8 +239,10 @@ Answer Viewing::licence() const {
 }
 
 // Any block has the picture's format. For a track that is silent here, the box looks in the middle
-// of the film. The request names the segment that it waits for, which steers the box.
-std::optional<Answer> Viewing::header(Time now, Resource& resource) {
+// of the film, and then at its start. The request names the segment that it waits for, which steers
+// the box.
+std::optional<Answer> Viewing::header(Time now, Waiting& waiting) {
+  Resource& resource = waiting.request.resource;
   const Title& asset =
       source_of(resource, segments_->first_block(segments_->at(steering_->clock())));
   const Encoding known = cache_.encoding_of(asset);
@@ -250,9 +252,12 @@ std::optional<Answer> Viewing::header(Time now, Resource& resource) {
     return std::nullopt;
   }
   if (!cmaf::knows_format(known, resource.rendition) && !title_.timeline.extent.live_since) {
-    resource.segment = segments_->count() / 2;
-    const std::optional<BlockIndex> missing = first_missing(resource);
-    if (missing && !steering_->is_gap(now, *missing)) return std::nullopt;
+    const std::array<SegmentIndex, 2> places{segments_->count() / 2, 0};
+    for (; waiting.places_searched < places.size(); ++waiting.places_searched) {
+      resource.segment = places[waiting.places_searched];
+      const std::optional<BlockIndex> missing = first_missing(resource);
+      if (missing && !steering_->is_gap(now, *missing)) return std::nullopt;
+    }
   }
   const auto made = std::make_shared<Package>();
   made->renditions.push_back(cmaf::header(asset, *any, known, resource.rendition));
@@ -312,8 +317,9 @@ Answer Viewing::entrance(Time now, const Request& request, const std::string& fo
 
 void Viewing::note(Time now, const Request& request) {
   const Resource& resource = request.resource;
-  if (resource.rendition == kKeyFrames && first_missing(resource)) {
-    steering_->jump(segments_->first_block(resource.segment));
+  if (resource.rendition == kKeyFrames) {
+    scanned_from_ = std::max(scanned_from_, steering_->clock());
+    if (first_missing(resource)) steering_->jump(segments_->first_block(resource.segment));
   }
   if (resource.rendition == kMainRendition && cursors_.is_seek(resource)) {
     tracker_->jumped(now, request);
@@ -322,9 +328,22 @@ void Viewing::note(Time now, const Request& request) {
       steering_->jump(segments_->first_block(resource.segment));
     }
   }
-  if (resource.rendition == kMainRendition) tracker_->asked(now, request);
+  if (resource.rendition == kMainRendition) {
+    scanned_from_ = 0;
+    tracker_->asked(now, request, first_unanswered(resource.segment));
+  }
   if (resource.is_of_pictures()) wanted_ = resource.variant;
   cursors_.note(now, resource);
+}
+
+// A player may ask for a segment of pictures while those just before it are still to come.
+SegmentIndex Viewing::first_unanswered(SegmentIndex segment) const {
+  const auto is_just_before = [&](const Waiting& waiting) {
+    const Resource& resource = waiting.request.resource;
+    return waiting.noted && resource.rendition == kMainRendition && resource.segment == segment - 1;
+  };
+  while (std::ranges::any_of(waiting_, is_just_before)) --segment;
+  return segment;
 }
 
 // Only a slate tells every player's viewer of a gap. At an error or a mark in the playlist, some
@@ -340,7 +359,7 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
     if (steering_->is_gap(now, *missing)) gaps_.insert(resource.segment);
     if (!gaps_.contains(resource.segment)) return std::nullopt;
     answer = {Outcome::kGap, fmt::format("the film has a gap at {:.2f} s", from)};
-  } else if (!key_frame && from > steering_->clock() + kMostAhead) {
+  } else if (!key_frame && from > std::max(steering_->clock(), scanned_from_) + kMostAhead) {
     awaits_clock_ = true;
     return std::nullopt;
   }

@@ -38,6 +38,7 @@ class Viewing {
     Request request;
     Time since;
     bool noted = false;
+    std::size_t places_searched = 0;  // for the format of a track
   };
   // What the player's last act says of whether it will ask again.
   enum class Parting : std::uint8_t {
@@ -56,11 +57,12 @@ class Viewing {
   std::optional<Answer> try_to_answer(Time now, Waiting& waiting);
   std::optional<Answer> refusal_of(const Resource& resource) const;
   Answer licence() const;
-  std::optional<Answer> header(Time now, Resource& resource);
+  std::optional<Answer> header(Time now, Waiting& waiting);
   Answer entrance(Time now, const Request& request, const std::string& folder, Start start) const;
   Answer playlist(Time now, const Request& request);
   SegmentIndex recorded(Time now) const;
   void note(Time now, const Request& request);
+  SegmentIndex first_unanswered(SegmentIndex segment) const;
   std::optional<Answer> segment(Time now, const Request& request);
   Cache::Ref slate(const Title& asset, BlockIndex block) const;
   const Title& variant(VariantIndex index) const;
@@ -90,6 +92,8 @@ class Viewing {
   Cursors cursors_;
   VariantIndex wanted_ = 0;      // by the last request for pictures
   std::set<SegmentIndex> gaps_;  // since the last seek, so that all renditions agree
+  // In a rewind the box follows the key frames, and the sound that the player asks for lags behind.
+  Seconds scanned_from_ = 0;
   FrameIndex delivered_ = 0;
   std::uint8_t picture_counter_ = 0;  // of the last package that the player was given
   bool awaits_clock_ = false;         // nothing else holds back some request

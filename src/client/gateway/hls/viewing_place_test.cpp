@@ -156,6 +156,20 @@ TEST_F(HlsViewing, APlayerWithNoReportsThatFetchedTheEndInAPauseKeepsItsFrame) {
   EXPECT_EQ(named, (Place{5400, true, Evidence::kFetched}));
 }
 
+TEST_F(HlsViewing, APlayerWithSeveralRequestsOpenIsNotSavedPastItsPicture) {
+  get({});
+  report(0, 20, 2, 0);
+  std::vector<std::shared_ptr<Request::Reply>> unanswered;
+  outage = true;
+  SegmentIndex held_until = 20;
+  for (patience = 0s; get({Resource::Kind::kSegment, 0, held_until}, held_until - 2);) ++held_until;
+  for (const SegmentIndex more : {0, 1, 2, 3, 4, 5}) {
+    unanswered.push_back(leave_open(held_until + more, held_until - 2));
+    run(1s);
+  }
+  EXPECT_LE(place, 2.5);
+}
+
 // Its requests are those of a player that has been paused from the start.
 TEST_F(HlsViewing, ExpectedToFailAPlayerWithNoReportsThatPlaysIsSavedWithinSecondsOfItsPicture) {
   get({});

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/gateway/hls/test_viewing.h"
 #include "client/playout/filler.h"
 
@@ -169,6 +171,28 @@ TEST_F(HlsViewing, ARecordHasOnlyTheFiguresThatThePlayerReported) {
   report(300, 312, 300);
   EXPECT_EQ(figures.value().stalls, 1);
   EXPECT_NEAR(kFilm.timeline.time_of(figures->frames_watched), 19, 2);
+}
+
+TEST_F(HlsViewing, ARewindByKeyFramesHoldsBackNoSoundThatIsHere) {
+  film.audio_tracks = {"eng", "fre"};
+  stored = 1000;
+  get({});
+  fetch(100, 104);
+  const std::array kept{cache.put(film, 204, any_block()), cache.put(film, 205, any_block())};
+  ASSERT_TRUE(get({Resource::Kind::kSegment, kKeyFrames, 93}));
+  patience = 0s;
+  EXPECT_EQ(get({Resource::Kind::kSegment, 1, 102}).value().outcome, Outcome::kOk);
+}
+
+TEST_F(HlsViewing, ExpectedToFailASeekDoesNotWaitBehindRequestsThatWereLeftOpen) {
+  get({});
+  fetch(0, 20);
+  std::vector<std::shared_ptr<Request::Reply>> unanswered;
+  for (const SegmentIndex each : {20, 21, 22, 23, 24, 25})
+    unanswered.push_back(leave_open(each, 0));
+  patience = 2s;
+  const bool is_prompt = get({Resource::Kind::kSegment, 0, 300}).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_prompt), "is_prompt");
 }
 
 TEST_F(HlsViewing, HeartbeatsKeepAPausedViewingThoughNoConnectionStays) {
