@@ -86,7 +86,8 @@ void Steering::bring(Time now, BlockIndex block, Seconds reach) {
     deck_.call(Deck::Signal::kDiscardFilm);
     received_ = {};
     jump(block);
-  } else if (timeline_.start_of(block) > clock() + reach || is_stuck_before(block)) {
+  } else if (std::min(timeline_.start_of(block), furthest_) > clock() + reach ||
+             is_stuck_before(block)) {
     jump(block);
   } else {
     set_paused(false);

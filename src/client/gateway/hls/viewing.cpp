@@ -318,8 +318,7 @@ Answer Viewing::entrance(Time now, const Request& request, const std::string& fo
 void Viewing::note(Time now, const Request& request) {
   const Resource& resource = request.resource;
   if (resource.rendition == kKeyFrames) {
-    scanned_from_ = std::max(scanned_from_, steering_->clock());
-    if (first_missing(resource)) steering_->jump(segments_->first_block(resource.segment));
+    scanned_from_ = std::max(scanned_from_.value_or(0), steering_->clock());
   }
   if (resource.rendition == kMainRendition && cursors_.is_seek(resource)) {
     tracker_->jumped(now, request);
@@ -329,7 +328,7 @@ void Viewing::note(Time now, const Request& request) {
     }
   }
   if (resource.rendition == kMainRendition) {
-    scanned_from_ = 0;
+    scanned_from_.reset();
     tracker_->asked(now, request, first_unanswered(resource.segment));
   }
   if (resource.is_of_pictures()) wanted_ = resource.variant;
@@ -359,7 +358,8 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
     if (steering_->is_gap(now, *missing)) gaps_.insert(resource.segment);
     if (!gaps_.contains(resource.segment)) return std::nullopt;
     answer = {Outcome::kGap, fmt::format("the film has a gap at {:.2f} s", from)};
-  } else if (!key_frame && from > std::max(steering_->clock(), scanned_from_) + kMostAhead) {
+  } else if (!key_frame &&
+             from > std::max(steering_->clock(), scanned_from_.value_or(0)) + kMostAhead) {
     awaits_clock_ = true;
     return std::nullopt;
   }
@@ -454,8 +454,10 @@ void Viewing::steer(Time now) {
 
   if (waiting_.empty()) return steering_->idle(segments_->start_of(furthest));
   const Resource& resource = waiting_.front().request.resource;
-  steering_->bring(now, first_missing(resource).value_or(blocks_of(resource).first),
-                   kMostAhead + (kMostInFlight + 2) * segments_->usual_length());
+  // A scan has many requests open, and cannot wait for the box to play from one to the next.
+  const Seconds reach =
+      scanned_from_ ? kCloseEnough : kMostAhead + (kMostInFlight + 2) * segments_->usual_length();
+  steering_->bring(now, first_missing(resource).value_or(blocks_of(resource).first), reach);
 }
 
 }  // namespace kvod::gateway::hls

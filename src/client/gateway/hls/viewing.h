@@ -92,8 +92,8 @@ class Viewing {
   Cursors cursors_;
   VariantIndex wanted_ = 0;      // by the last request for pictures
   std::set<SegmentIndex> gaps_;  // since the last seek, so that all renditions agree
-  // In a rewind the box follows the key frames, and the sound that the player asks for lags behind.
-  Seconds scanned_from_ = 0;
+  // The furthest that the box has been in this scan. In a rewind the player's sound lags behind.
+  std::optional<Seconds> scanned_from_;
   FrameIndex delivered_ = 0;
   std::uint8_t picture_counter_ = 0;  // of the last package that the player was given
   bool awaits_clock_ = false;         // nothing else holds back some request

@@ -184,12 +184,25 @@ TEST_F(HlsViewing, ARewindByKeyFramesHoldsBackNoSoundThatIsHere) {
   EXPECT_EQ(get({Resource::Kind::kSegment, 1, 102}).value().outcome, Outcome::kOk);
 }
 
+TEST_F(HlsViewing, KeyFramesThatAreAskedForTogetherDoNotWaitForPlay) {
+  stored = 1000;
+  get({});
+  int answered = 0;
+  const auto reply = std::make_shared<Request::Reply>([&](const Answer& /*given*/) { ++answered; });
+  for (const SegmentIndex segment : {90, 82}) {
+    viewing.ask(now, {.resource = {Resource::Kind::kSegment, kKeyFrames, segment}, .reply = reply});
+  }
+  run(2s);
+  EXPECT_EQ(answered, 2);
+}
+
 TEST_F(HlsViewing, ExpectedToFailASeekDoesNotWaitBehindRequestsThatWereLeftOpen) {
   get({});
   fetch(0, 20);
   std::vector<std::shared_ptr<Request::Reply>> unanswered;
-  for (const SegmentIndex each : {20, 21, 22, 23, 24, 25})
+  for (const SegmentIndex each : {20, 21, 22, 23, 24, 25}) {
     unanswered.push_back(leave_open(each, 0));
+  }
   patience = 2s;
   const bool is_prompt = get({Resource::Kind::kSegment, 0, 300}).has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_prompt), "is_prompt");
