@@ -266,8 +266,8 @@ AccessFigures AccessPolicy::figures(Time now) const {
           .feeds = state_->feeds_.count(),
           .buffered = state_->memory_.held(now),
           .stream_worth = state_->price_.stream_worth(),
-          .merges = state_->regrouper_.merges(),
-          .merges_failed = state_->regrouper_.merges_failed(),
+          .merges = state_->regrouper_.merges().merged(),
+          .merges_failed = state_->regrouper_.merges().failed(),
           .delayed_controls = state_->requests_.delayed(),
           .longest_turn = to_seconds(state_->work_.longest_turn())};
 }
@@ -287,7 +287,7 @@ std::size_t AccessPolicy::bookkeeping() const {
 }
 
 std::vector<Seconds> AccessPolicy::take_merge_times() {
-  return state_->regrouper_.take_merge_times();
+  return state_->regrouper_.merges().take_times();
 }
 
 }  // namespace kvod::sharing

@@ -133,6 +133,22 @@ TEST_F(Hub, ACrowdThatComesPausedFromAnotherNodeCountsAsOneThatPausedHere) {
   EXPECT_NEAR(to_streams(region.server.load().for_newcomers), idle, 15);
 }
 
+// A node whose small buffer is empty would spend half of what merges may hold to save one stream.
+TEST_F(Hub, MergesLeaveRoomInTheBufferForAPeersViewers) {
+  const auto for_merges = [this] {
+    region.run(3s);
+    return 2 * region.nodes[0].policy.figures(region.now).stream_worth;
+  };
+  join(2);
+  ASSERT_TRUE(admits(0));
+  const Seconds beside_an_empty_peer = for_merges();
+
+  for (int count = 0; count < 6; ++count) ASSERT_TRUE(admits(1));
+  EXPECT_NEAR(beside_an_empty_peer - for_merges(), 6 * 0.9, 0.5);
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(admits(1));
+  EXPECT_LE(beside_an_empty_peer - for_merges(), 300.0 / 40);
+}
+
 TEST_F(Hub, KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes) {
   join(2);
   while (admits(viewers % 2)) {

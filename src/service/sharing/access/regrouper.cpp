@@ -3,7 +3,8 @@
 #include <ranges>
 
 #include "base/core/prefetch.h"
-#include "service/sharing/access/regroup_agenda.h"
+#include "service/sharing/access/holds.h"
+#include "service/sharing/access/room_claims.h"
 #include "service/sharing/access/scans.h"
 
 namespace kvod::sharing {
@@ -11,20 +12,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// News of the streams that a resume could merge into has come by then.
-constexpr Duration kVerdictAfter = 1500ms;
 // A viewer who has just started follows nobody new until its planner has had time to speak.
 constexpr Duration kAdviceWithin = 400ms;
 // When a leader goes its followers do not all open streams at once, since one will soon be named.
 constexpr Duration kSuccessorWithin = 1500ms;
 constexpr Duration kRetryMovesAfter = 100ms;
-constexpr std::size_t kMostMergeTimes = 100'000;
 // However much changes in a title, its passes leave the node most of its time.
 constexpr int kRestsPerPass = 8;
 constexpr std::size_t kPiecesPerViewer = 60;
 constexpr std::size_t kPiecesPerPin = 5;
-// A crowd does not fit the cache, so a walk over it fetches so many viewers ahead.
-constexpr std::size_t kFetchedAhead = 4;
 
 // The planner has weighed a follower's cost. These only bound what stale advice can do.
 constexpr int kFurthestOfReach = 2;
@@ -40,17 +36,6 @@ constexpr double kPausedFade = 0.6;
 // must be cheap beside the part of a plant stream that it saves.
 constexpr double kPrefetchesPerWorth = 8;
 
-// Some blocks of one source, which must stay in the buffer until this phase has passed them.
-struct Pin {
-  int source;
-  Phase leaves;
-  BlockRange blocks;
-};
-
-Phase phase_of(const Sources& sources, int source) {
-  return source == Draw::kHeld ? Phase::already() : sources.all()[source].phase;
-}
-
 // A box that kept film far ahead through a rewind has that much less room.
 Phase room_of(const Viewer& viewer, Time now) {
   const Film& film = *viewer.film;
@@ -58,23 +43,6 @@ Phase room_of(const Viewer& viewer, Time now) {
   const BlockRange beyond = film.coming(room + kLevel, now);
   const BlockIndex kept = beyond.size() - (viewer.lacking & beyond).size();
   return std::max(viewer.need(), room - kept * film.timeline.block_length());
-}
-
-// What the title's viewers would take of the servers if their node failed.
-std::size_t streams_afresh(const Film& film, bool has_no_peer) {
-  std::size_t playing = 0;
-  std::size_t apart = 0;
-  for (const auto& [second, viewers] : film.clusters) {
-    playing += viewers;
-    apart += viewers > kCrowd ? 1 : viewers;
-  }
-  const std::size_t standing = film.viewers.size() - playing;
-  // They must wait for it to restart, and by then only crowds are still together.
-  if (has_no_peer) return apart + standing;
-  // Those who ride one stream have film up to the same place, so one would do for them again. No
-  // server knows of those who pause or scan on flash.
-  return std::min(film.clusters.size(), film.streams.size()) +
-         (film.is_resident(Track::kPlay) ? standing : 0);
 }
 
 // Viewers who share a stream on the plant to the end of the film need only one source for it.
@@ -125,30 +93,6 @@ void prefetch_parts(const Film& film) {
 }
 
 }  // namespace
-
-struct Regrouper::Pass {
-  Film& film;
-  Time now;
-  Sources sources;
-  bool may_order;
-  Priority priority = Priority::kNewcomer;
-  std::vector<Passenger> passengers;
-  std::vector<Pin> pins;
-  Time next;
-
-  // Whether that time is still to come. If so, the title is regrouped again then.
-  bool waits_until(Time time) {
-    if (now < time) next = std::min(next, time);
-    return now < time;
-  }
-  void prefetch_beyond(const Passenger& passenger) const {
-    const auto ahead = static_cast<std::size_t>(&passenger - passengers.data()) + kFetchedAhead;
-    if (ahead < passengers.size()) prefetch(passengers[ahead].viewer, sizeof(Viewer));
-  }
-  void pin(const Draw& draw, Phase leaves, const BlockSet& blocks) {
-    for (const BlockRange run : blocks) pins.push_back({draw.source, leaves, run});
-  }
-};
 
 std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now) {
   const Film& film = *viewer.film;
@@ -210,8 +154,10 @@ Time Regrouper::regroup(Film& film, Time now) {
   if (plant_.is_catching_up(film) || !route(pass)) keep_routes(pass);
   plant_.sweep(film, now);
   supply_others(pass);
-  hold(pass);
-  count(pass);
+  choose_holds(pass, keeper_);
+  memory_.book(film.memory, film.timeline, film.rate, film.holds, Keeper::scan_track(film), now);
+  claim_room(pass, plant_, servers_);
+  merges_.count(pass);
 
   feeds_.trim(film, pass.sources, now);
   const bool hurried = pass.priority == Priority::kFailover;
@@ -236,8 +182,8 @@ void Regrouper::supply_players(Pass& pass) {
   sort_foremost_first(film.viewers);
   pass.passengers.reserve(film.viewers.size());
   for (std::size_t at = 0; at < film.viewers.size(); ++at) {
-    if (at + kFetchedAhead < film.viewers.size()) {
-      prefetch(film.viewers[at + kFetchedAhead], sizeof(Viewer));
+    if (at + Pass::kFetchedAhead < film.viewers.size()) {
+      prefetch(film.viewers[at + Pass::kFetchedAhead], sizeof(Viewer));
     }
     Viewer* viewer = film.viewers[at];
     if (!viewer->plays()) continue;
@@ -397,134 +343,6 @@ void Regrouper::supply_others(Pass& pass) {
     Supply supply = pass.sources.glean(viewer->lacking & window, reader.need, joins);
     pass.sources.adopt(supply, viewer->id);
     for (const Draw& draw : supply) pass.pin(draw, Phase::never(), draw.blocks);
-  }
-}
-
-// A block stays from when its source brings it until the last ride that reads it from there.
-void Regrouper::hold(Pass& pass) {
-  Film& film = pass.film;
-  film.holds.clear();
-  film.longest_hold = 0;
-  std::int64_t last_second = 0;
-  for (const Passenger& passenger : pass.passengers) {
-    pass.prefetch_beyond(passenger);
-    const Phase picture = passenger.viewer->picture;
-    const auto second = static_cast<std::int64_t>(std::floor(picture.offset()));
-    const bool first =
-        std::exchange(last_second, second) != second || &passenger == &pass.passengers[0];
-    const Seconds history =
-        first && pass.now >= film.shed_until ? keeper_.history(film, film.clusters.at(second)) : 0;
-    for (const Draw& draw : passenger.supply) {
-      for (const Ride& ride : passenger.route) {
-        // A ride that is ahead of this source is fed by that of a viewer further on.
-        if (!passenger.companion && draw.phase + kJitter >= ride.phase &&
-            ride.blocks.intersects(draw.blocks.hull())) {
-          pass.pin(draw, ride.phase, draw.blocks & ride.blocks);
-        }
-      }
-      const Phase last = Phase::passing(film.timeline.start_of(draw.blocks.hull().until), pass.now);
-      const Seconds hold = std::min(draw.phase, last) - passenger.need;
-      if (hold > film.longest_hold && !covers(film.kept, draw.blocks)) film.longest_hold = hold;
-      if (history > 0 && draw.phase <= passenger.room) {
-        pass.pin(draw, picture - history, draw.blocks);
-      }
-    }
-    if (history > 0) {
-      const BlockRange behind{due_until(film.timeline, picture - history, pass.now),
-                              passenger.lacking.hull().from};
-      pass.pin({}, picture - history, pass.sources.held() & behind);
-    }
-  }
-
-  // What is kept comes from the first source that brings it.
-  BlockSet unkept = film.kept;
-  if (!unkept.empty()) {
-    for (const BlockRange run : unkept& pass.sources.held()) film.holds.push_back({run});
-    unkept.erase(pass.sources.held());
-    std::vector<const Source*> foremost;
-    for (const Source& source : pass.sources.all()) {
-      if (source.granted.intersects(unkept.hull())) foremost.push_back(&source);
-    }
-    std::ranges::stable_sort(foremost, std::greater{}, &Source::phase);
-    std::vector<const Source*> fills;
-    for (const Feed& feed : film.feeds) {
-      if (feed.use == Use::kFill) fills.push_back(pass.sources.of(feed));
-    }
-    for (const Source* source : foremost) {
-      const bool fill = std::ranges::count(fills, source) > 0;
-      const BlockSet coming = fill ? source->granted : source->granted & source->wanted;
-      for (const BlockRange run : unkept& coming) film.holds.push_back({run, source->phase});
-      unkept.erase(coming);
-    }
-  }
-  const BlockSet kept = film.kept - unkept;
-
-  std::ranges::sort(pass.pins, {}, [](const Pin& pin) {
-    return std::tuple{pin.source, pin.leaves, pin.blocks.from, pin.blocks.until};
-  });
-  BlockSet covered;
-  for (std::size_t at = 0; at < pass.pins.size(); ++at) {
-    const Pin& pin = pass.pins[at];
-    if (at == 0 || pin.source != pass.pins[at - 1].source) covered = kept;
-    for (const BlockRange run : BlockSet(pin.blocks) - covered) {
-      film.holds.push_back({run, phase_of(pass.sources, pin.source), pin.leaves});
-    }
-    covered.insert(pin.blocks);
-  }
-  // It is read from the drive, so undoing its merges would free nothing.
-  if (film.is_resident(Track::kPlay)) {
-    film.holds.clear();
-    film.longest_hold = 0;
-  }
-  memory_.book(film.memory, film.timeline, film.rate, film.holds, Keeper::scan_track(film),
-               pass.now);
-}
-
-void Regrouper::count(Pass& pass) {
-  Film& film = pass.film;
-  Rate guests;
-  double playing_guests = 0;
-  Rate paused;
-  for (const Viewer* viewer : film.viewers) {
-    if (viewer->admitted && viewer->mode == Mode::kPause) {
-      paused += viewer->cost.servers * film.rate;
-    }
-    if (!viewer->box.home) continue;
-    if (viewer->plays()) ++playing_guests;
-    guests += viewer->asks.rate();
-    if (const int riders = viewer->riders(); riders > 0) guests += film.rate / riders;
-  }
-  plant_.count_guests(film, guests);
-
-  // Servers keep no room for a second failure, or they would have none for the guests to go home.
-  const double playing = std::max(1.0, static_cast<double>(pass.passengers.size()));
-  const double own = plant_.falls_on_servers(film) * (1 - playing_guests / playing);
-  const bool needs_servers = !film.is_resident(Track::kPlay) && !film.whole;
-  servers_.claim(film,
-                 {own * static_cast<double>(streams_afresh(film, plant_.is_alone())) * film.rate,
-                  needs_servers ? paused : Rate{}});
-
-  for (const Passenger& passenger : pass.passengers) {
-    Viewer& viewer = *passenger.viewer;
-    if (!viewer.split_at) continue;
-    if (const Time due = *viewer.split_at + kVerdictAfter; pass.now < due) {
-      // It is only for the figures, so it does not hurry a large title's next pass.
-      pass.waits_until(std::max(due, pass.now + regroup_after(film)));
-      continue;
-    }
-    // It has merged once the last block has come that is sent for it alone.
-    Time merged_at = *viewer.split_at;
-    bool merges = true;
-    for (const Draw& draw : passenger.supply) {
-      if (!draw.leads || pass.sources.all()[draw.source].sole_reader != viewer.id) continue;
-      merges = merges && draw.blocks.hull().until < film.timeline.blocks();
-      merged_at = std::max(merged_at, due_at(film.timeline, draw.phase, draw.blocks.hull().until));
-    }
-    ++(merges ? merges_ : merges_failed_);
-    if (merges && merge_times_.size() < kMostMergeTimes) {
-      merge_times_.push_back(to_seconds(merged_at - *viewer.split_at));
-    }
-    viewer.split_at.reset();
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/sharing/access/keeper.h"
+#include "service/sharing/access/merge_tally.h"
 #include "service/sharing/access/plant.h"
 #include "service/sharing/access/work.h"
 
@@ -29,21 +30,15 @@ class Regrouper {
   // How far beyond its box's room a viewer of this film may be asked to follow.
   Seconds furthest(const Film& film) const;
 
-  std::uint64_t merges() const { return merges_; }
-  std::uint64_t merges_failed() const { return merges_failed_; }
-  std::vector<Seconds> take_merge_times() { return std::exchange(merge_times_, {}); }
+  MergeTally& merges() { return merges_; }
 
  private:
-  struct Pass;
-
   void supply_players(Pass& pass);
   static Supply share(Pass& pass, const Passenger& ahead, Viewer& viewer);
   Supply supply_of(Pass& pass, Viewer& viewer);
   void supply_others(Pass& pass);
   bool route(Pass& pass);
   void keep_routes(Pass& pass);
-  void hold(Pass& pass);
-  void count(Pass& pass);
 
   Plant& plant_;
   Servers& servers_;
@@ -52,9 +47,7 @@ class Regrouper {
   BufferPrice& price_;
   MemoryCalendar& memory_;
   Work& work_;
-  std::uint64_t merges_ = 0;
-  std::uint64_t merges_failed_ = 0;
-  std::vector<Seconds> merge_times_;
+  MergeTally merges_;
 };
 
 // The film that a request to play lacks, and the phase of its picture if it were granted now.
