@@ -28,6 +28,8 @@ constexpr Duration kBatch = 2ms;  // the least time between two rounds of asking
 // After this many asks that brought nothing the path is in trouble, and more would add to it.
 constexpr int kPromptAsks = 3;
 constexpr Duration kSlowestRetry = 250ms;
+// A sender that was held up answers twice too, and must not slow the next repairs by much.
+constexpr int kMostOverGuess = 4;
 
 constexpr std::size_t kMaxListed = 256;    // so that a hole fits a datagram
 constexpr std::size_t kAlwaysListed = 32;  // fewer are never worth the whole block
@@ -82,7 +84,17 @@ void Reassembler::receive(Time now, Address from, const wire::Packets& packets) 
   }
   const wire::Mask added = entry != nullptr ? entry->block.add(packets) : 0;
   counters_.unwanted += packets.count() - std::popcount(added);
-  if (added != 0) took(now, from, *entry, packets.first.index + std::bit_width(added));
+  if (added != 0) return took(now, from, *entry, packets.first.index + std::bit_width(added));
+  if (packets.first.index < shape.packets()) note_duplicate(packets.first.block);
+}
+
+// A second answer shows that no ask was lost, so the whole wait was the path's. Until the round trip
+// allows for that, every repair is sent twice.
+void Reassembler::note_duplicate(const wire::BlockName& name) {
+  if (!late_answer_ || late_answer_->block != name) return;
+  const Duration most = kMostOverGuess * limits_.round_trip;
+  round_trip_ = std::max(round_trip_, std::min(late_answer_->waited, most));
+  late_answer_.reset();
 }
 
 void Reassembler::took(Time now, Address from, Entry& entry, std::size_t reached) {
@@ -142,6 +154,7 @@ void Reassembler::learn(Time now, Entry& entry, bool in_order) {
   } else if (straggler) {
     spread_ = std::clamp(now - entry.heard, spread_, kMaxSpread);
   } else if (entry.unanswered > 0) {
+    if (entry.unanswered > 1) late_answer_ = {entry.block.name(), waited};
     // A long wait may be a lost ask rather than a long path, so it counts for less.
     round_trip_ +=
         (std::min(waited, kSlowestRetry) - round_trip_) / (waited < round_trip_ ? 2 : 16);

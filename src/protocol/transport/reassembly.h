@@ -74,12 +74,18 @@ class Reassembler {
 
  private:
   struct Entry;
+  // Repair that came only after it had been asked for again.
+  struct LateAnswer {
+    wire::BlockName block;
+    Duration waited;  // since the first ask
+  };
 
   Entry* entry_for(Time now, const wire::Packets& packets);
   void took(Time now, Address from, Entry& entry, std::size_t reached);
   void abandon(wire::BlockName name);
   void make_room(std::size_t bytes);
   void learn(Time now, Entry& entry, bool in_order);
+  void note_duplicate(const wire::BlockName& name);
   Duration patience(const Entry& entry, bool urgent) const;
   Time ask_time(Time now, const Entry& entry) const;
   std::unique_ptr<Entry> remove(wire::BlockName name);
@@ -91,6 +97,7 @@ class Reassembler {
   Entry* latest_ = nullptr;                 // packets come in runs, so most need no look-up
   std::size_t bytes_ = 0;
   Duration round_trip_;
+  std::optional<LateAnswer> late_answer_;  // the last
   Duration spread_{};  // how late a packet has come of late, after one that was sent behind it
   // The longest recent pause between the trains of one block: at first, that of the thinnest line.
   Duration pause_ = std::chrono::milliseconds(35);

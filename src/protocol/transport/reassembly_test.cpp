@@ -202,6 +202,25 @@ TEST(Reassembly, AsksForNothingThatIsStillOnItsWayInAPacedBlock) {
   }
 }
 
+TEST(Reassembly, AsksOnceForEachLossOnceALongPathHasAnsweredTwice) {
+  constexpr Duration kRoundTrip = 60ms;
+  Receiver receiver;
+  std::vector<std::size_t> asks;
+  for (BlockIndex index = 0; index < 4; ++index) {
+    const auto block = random_block(index, 20'000);
+    receiver.hear_all_but(*block, {3});
+    asks.push_back(receiver.next_holes().size());
+    const Time answered_at = receiver.now + kRoundTrip;
+    while (receiver.reassembler.deadline() < answered_at) {
+      asks.back() += receiver.next_holes().size();
+    }
+    receiver.now = answered_at;
+    for (std::size_t ask = 0; ask < asks.back(); ++ask) receiver.hear(block->datagram(3));
+  }
+  EXPECT_EQ(receiver.blocks.size(), 4);
+  EXPECT_THAT(asks, ElementsAre(3, 1, 1, 1));
+}
+
 TEST(Reassembly, BacksOffAndThenGivesUp) {
   Receiver receiver;
   receiver.hear_all_but(*random_block(0, 5'000), {1});
