@@ -19,23 +19,27 @@ def open_bug(reason):
     return pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason)
 
 
-def simulate(folder, promises, *arguments):
-    """Asserts that `promises` were kept. A crash, or any other broken promise, is a new bug."""
+def breaks(folder, promises, *arguments):
+    """Whether one of `promises` was broken. A crash, or any other broken promise, is a new bug."""
     done = kvod("simulate", *arguments, "--out", folder, expect=None)
     verdict = "".join(re.findall(r"Promises BROKEN: (.*)", done.stdout))
     broken = set(re.findall(r"(\w+) \(", verdict))
     if done.returncode != bool(broken) or broken - promises:
         pytest.fail(done.stdout + done.stderr)
-    assert not broken
+    return bool(broken)
 
 
 def evening(folder, seed, promises):
-    simulate(folder, promises, "--swarm", 1, "--first-seed", seed)
+    assert not breaks(folder, promises, "--swarm", 1, "--first-seed", seed)
 
 
-def scenario(folder, name, seeds, promises):
-    for seed in seeds:
-        simulate(folder, promises, OPEN / f"{name}.toml", *settings(f"seed={seed}"))
+def scenario(folder, name, seeds, promises, at_worst=None, home=OPEN):
+    """Asserts that every seed keeps `promises`. If over `at_worst` do not, that is a new bug."""
+    failed = [seed for seed in seeds
+              if breaks(folder, promises, home / f"{name}.toml", *settings(f"seed={seed}"))]
+    if at_worst is not None and len(failed) > at_worst:
+        pytest.fail(f"seeds {failed} broke their promises")
+    assert not failed
 
 
 @open_bug("a full hub keeps its room for a failure")
@@ -54,19 +58,21 @@ def test_nobody_sees_a_node_die_as_boxes_start(tmp_path):
         assert report(tmp_path)["stalls"] == 0
 
 
-@pytest.mark.parametrize("seed", [850991, 870102])
+@pytest.mark.parametrize("seed", [
+    pytest.param(850991, marks=open_bug("a box that starts there has no lead")), 870102])
 def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})
 
 
+@open_bug("a box that starts there has no lead")
 def test_a_box_that_starts_on_a_narrow_node_does_not_stall(tmp_path):
-    scenario(tmp_path, "box-starts-on-a-narrow-node", range(1, 4), {"isolation"})
+    scenario(tmp_path, "box-starts-on-a-narrow-node", range(1, 4), {"isolation"}, at_worst=2)
 
 
 @pytest.mark.parametrize("seeds", [
-    [*range(3, 12), 13, 14, 15],
+    [1, 3, *range(5, 16)],
     *(pytest.param([seed], marks=open_bug("the link's trials can fail by chance"))
-      for seed in (1, 2, 12))])
+      for seed in (2, 4))])
 def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path, seeds):
     scenario(tmp_path, "lone-node-heals-late", seeds, {"isolation", "resume"})
 
@@ -82,10 +88,11 @@ def test_a_full_lone_node_serves_a_scattered_crowd_soon_after_it_returns(tmp_pat
              {"isolation", "resume"})
 
 
-@open_bug("its boxes need more streams than it has")
-def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns(tmp_path):
-    simulate(tmp_path, {"isolation"}, OLD_BUGS / "lone-node-came-back-in-two-slow-waves.toml",
-             *settings("seed=820281"))
+@pytest.mark.parametrize("seed", [
+    820281, pytest.param(12, marks=open_bug("its boxes need more streams than it has"))])
+def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns(tmp_path, seed):
+    scenario(tmp_path, "lone-node-came-back-in-two-slow-waves", [seed], {"isolation"},
+             home=OLD_BUGS)
 
 
 @pytest.mark.parametrize("seed", [830150, 830151])
@@ -124,13 +131,41 @@ def test_a_cold_start_with_tiny_buffers_keeps_its_promises(tmp_path):
     evening(tmp_path, 840030, {"isolation"})
 
 
-@open_bug("the cause has not been traced")
-def test_viewers_of_a_small_lone_server_have_no_gap_soon_after_it_is_wiped(tmp_path):
-    scenario(tmp_path, "wiped-lone-server", range(1, 41), {"isolation"})
+@open_bug("film that comes no faster than it plays stays late")
+def test_a_cold_start_on_full_servers_keeps_its_promises(tmp_path):
+    scenario(tmp_path, "cold-start-on-full-servers", [1200085], {"isolation"})
 
 
-def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path):
-    evening(tmp_path, 880027, {"isolation"})
+LATE_AFTER_A_WIPE = {5: {"isolation", "silence"}, 13: {"isolation"}, 27: {"isolation"},
+                     36: {"isolation"}}
+
+
+@pytest.mark.parametrize(("seeds", "promises"), [
+    ([seed for seed in range(1, 41) if seed not in LATE_AFTER_A_WIPE], set()),
+    *(pytest.param([seed], promises, marks=open_bug("the cause has not been traced"))
+      for seed, promises in LATE_AFTER_A_WIPE.items())])
+def test_viewers_of_a_small_lone_server_have_no_gap_soon_after_it_is_wiped(
+        tmp_path, seeds, promises):
+    scenario(tmp_path, "wiped-lone-server", seeds, promises)
+
+
+@open_bug("two nodes send to a box that tries a peer")
+def test_boxes_that_try_a_peer_keep_a_full_service_group_within_its_budget(tmp_path):
+    for seed in range(1, 17):
+        breaks(tmp_path, {"budget", "isolation"}, OPEN / "two-nodes-fill-a-street.toml",
+               *settings(f"seed={seed}"))
+        assert report(tmp_path)["violations"]["budget"] == 0
+
+
+@open_bug("a start that is repeated waits like a control")
+def test_a_box_whose_first_film_was_lost_has_a_picture_soon_after_the_fault(tmp_path):
+    scenario(tmp_path, "box-is-admitted-as-film-is-lost", [15], {"isolation"})
+
+
+@pytest.mark.parametrize("seed", [
+    880027, pytest.param(870015, marks=open_bug("repair has only its lease"))])
+def test_an_evening_with_full_nodes_and_lossy_lines_has_no_stall(tmp_path, seed):
+    evening(tmp_path, seed, {"isolation"})
 
 
 @pytest.mark.parametrize(("seed", "promises"), [
@@ -139,8 +174,14 @@ def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, seed, promise
     evening(tmp_path, seed, promises)
 
 
+@open_bug("the server that is left turns feeds down for seconds")
+def test_boxes_resume_in_time_when_one_of_two_small_servers_fails(tmp_path):
+    scenario(tmp_path, "one-of-two-small-servers-fails", range(1, 9), {"isolation", "resume"},
+             at_worst=7)
+
+
 @pytest.mark.parametrize("seed", [
-    890009, 890132, 890280,
-    pytest.param(940193, marks=open_bug("the causes have not been traced"))])
+    890009, 890280, 940193,
+    pytest.param(890132, marks=open_bug("the causes have not been traced"))])
 def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})

@@ -49,13 +49,13 @@ def test_sharing_does_not_decay_in_an_hour(tmp_path):
 
 def test_a_crowds_film_is_taken_in_without_overfilling_the_buffer(tmp_path):
     crowd = '{viewers=1500, arrive_s=[300, 330], start="together", titles={ranks=[9, 9]}}'
-    # A node with peers keeps room for their viewers, so only a lone one fills its buffer.
-    for hubs in [], ["cluster.hub_size=1"]:
+    # A node with peers keeps up to a fortieth of its buffer for their viewers.
+    for hubs, full in ([], 3700), (["cluster.hub_size=1"], 3800):
         planned = report_of("plan", FRIDAY_SMALL, tmp_path, "duration_s=500", f"audience.1={crowd}",
                             "catalog.length_s=900", "cluster.synch_buffer_s=4000", *hubs,
                             flags=["--no-baselines"])
         assert planned["violations"]["budget"] == 0
-    assert planned["synch_buffer_peak_s"] > 3800, "it must be full for the test to mean anything"
+        assert planned["synch_buffer_peak_s"] > full, "the test means nothing unless it is full"
 
 
 def test_rewinds_that_the_buffer_answers_are_not_charged_a_servers_queue(tmp_path):

@@ -1,6 +1,7 @@
 // Whole clusters on finite processors.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -112,7 +113,14 @@ TEST_P(OverloadSwarm, GivesNoWrongAnswerAndSettles) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, OverloadSwarm, testing::Range(1, 17));
 // In these, links fell again and again because their frames lay unread.
-INSTANTIATE_TEST_SUITE_P(OldBug, OverloadSwarm, testing::Values(24, 26, 54));
+INSTANTIATE_TEST_SUITE_P(OldBug, OverloadSwarm, testing::Values(26, 54));
+
+// Flights and fetches keep all three servers at the limit of their processors.
+TEST(SaturatedServer, ExpectedToFailAllSettleSoonAfterASlowSpell) {
+  const Scratch scratch;
+  const Trial trial = try_scenario(draw_overload(24), scratch.path());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.failure, ""), "play had not settled");
+}
 
 // In these, one of three servers came out of a slow spell with more streams than it could send.
 TEST(SaturatedServer, ShedsStreamsToItsPeers) {

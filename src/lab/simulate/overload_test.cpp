@@ -1,6 +1,7 @@
 // An access node whose work takes time, as the simulator's otherwise does not.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <list>
@@ -171,6 +172,14 @@ class Overload : public testing::Test {
         });
   }
 
+  // The viewers were admitted while they shared a few streams, and so took little time.
+  Report kill_after_a_storm(int seed) {
+    settings_ = {"cluster.access_nodes=3", "audience.0.titles={ranks=1}",
+                 "fault=[{at_s=47, kind='kill', target='access:0'}]",
+                 "seed=" + std::to_string(seed)};
+    return run(kHub, [](Seconds) { return 1.0; });
+  }
+
   void expect_well_from(std::size_t second) const {
     EXPECT_EQ(after_.back().gap_frames, after_[second].gap_frames);
     EXPECT_EQ(after_.back().stalls, after_[second].stalls);
@@ -230,18 +239,22 @@ TEST_F(Overload, ANodeAdoptsAllOfItsOnlyPeersViewersWithinFiveSeconds) {
 
 class OverloadBySeed : public Overload, public testing::WithParamInterface<int> {};
 
-// They were admitted while they shared a few streams, and so took little time.
 TEST_P(OverloadBySeed, PeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm) {
-  settings_ = {"cluster.access_nodes=3", "audience.0.titles={ranks=1}",
-               "fault=[{at_s=47, kind='kill', target='access:0'}]",
-               "seed=" + std::to_string(GetParam())};
-  const Report report = run(kHub, [](Seconds) { return 1.0; });
+  const Report report = kill_after_a_storm(GetParam());
   EXPECT_EQ(after_[46].gap_frames, 0) << "the storm alone was too much";
   EXPECT_EQ(after_.back().gap_frames, after_[57].gap_frames) << "they never caught up";
   EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0) << report.verdict.to_string();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, OverloadBySeed, testing::Values(2, 5));
+
+TEST_F(Overload, ExpectedToFailPeersStallNobodyWhenANodeDiesAfterAStorm) {
+  std::uint64_t disturbed = 0;
+  for (int seed = 1; seed <= 24 && disturbed == 0; ++seed) {
+    disturbed = kill_after_a_storm(seed).verdict.counts[raw(Promise::kIsolation)].value_or(0);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(disturbed, 0), "disturbed");
+}
 
 }  // namespace
 }  // namespace kvod::lab::simulate

@@ -88,8 +88,8 @@ void Reassembler::receive(Time now, Address from, const wire::Packets& packets) 
   if (packets.first.index < shape.packets()) note_duplicate(packets.first.block);
 }
 
-// A second answer shows that no ask was lost, so the whole wait was the path's. Until the round trip
-// allows for that, every repair is sent twice.
+// A second answer shows that no ask was lost, so the whole wait was the path's. Until the round
+// trip allows for that, every repair is sent twice.
 void Reassembler::note_duplicate(const wire::BlockName& name) {
   if (!late_answer_ || late_answer_->block != name) return;
   const Duration most = kMostOverGuess * limits_.round_trip;
