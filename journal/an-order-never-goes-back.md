@@ -30,8 +30,8 @@ The catalog is a second witness of the end, since nodes remember it. Nothing but
 
 | What happened | Cause | Now |
 |---|---|---|
-| Two of a recording's voters are removed | `drain` knew nothing of recordings | It refuses while there is one |
-| A recorder with a wrong clock erases a kept title | It went by its own clock until the members answered | An erasure asks them first |
+| Two of a recording's voters are removed | `drain` knew nothing of recordings | It refuses a voter of an unfinished order |
+| A recorder with a wrong clock erases a kept title | It went by its own clock until the members answered | It takes up no order until they have. The first cure guarded only the erasure, and left it free to record slates |
 | HLS hangs at the old end after `extend` | A table was sized at admission. The tester's guess, a copied timeline, was wrong | It grows |
 | RTSP at the live edge never answers | It waited for the very frame that it had asked for | It takes the box's frame, and jumps no further than the edge |
-| A cut-off access node ends an extended programme | It cannot know | Open. A box should ask a peer before it believes the end of a live edition |
+| A cut-off access node ends an extended programme | It cannot know | [An end is believed only as a recorded fact](an-end-is-a-recorded-fact.md) |

@@ -189,6 +189,7 @@ void Attachment::receive(Time now, const wire::Status& status) {
   full_ = status.full();
   slow_ = status.slow();
   out_of_touch_ = status.out_of_touch();
+  frames_ = status.frames();
   // The latest word counts, not the highest: a node that has restarted counts from nothing.
   granted_ = status.granted();
   follow(status);

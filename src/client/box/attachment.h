@@ -70,6 +70,8 @@ class Attachment {
   // It says that its peers are no better off.
   bool peers_busy() const { return peers_busy_; }
   bool out_of_touch() const { return out_of_touch_; }  // with the store
+  // It has not heard that a programme's recording was extended so far.
+  bool knows_fewer_than(FrameIndex frames) const { return frames_ != 0 && frames_ < frames; }
   bool hears_multicast() const { return beacons_owed_ == 0; }
   const wire::Harm& harm_told() const { return harm_told_; }
   bool misses_beacon() const;  // and none has come since
@@ -119,6 +121,7 @@ class Attachment {
   bool busy_ = false;
   bool peers_busy_ = false;
   bool out_of_touch_ = false;
+  FrameIndex frames_ = 0;  // of a live edition
 
   BeaconRecord beacons_;
   BeaconRecord answers_;

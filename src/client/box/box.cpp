@@ -66,6 +66,7 @@ Title title_of(const wire::Description& description, std::uint32_t line_kbps) {
   if (description.has_live_since_ms()) {
     title.timeline.extent.live_since.emplace(
         std::chrono::milliseconds(description.live_since_ms()));
+    title.timeline.extent.is_planned = description.end_is_planned();
   }
   title.video = VideoTraits::read(description.video());
   title.retired = description.retired();

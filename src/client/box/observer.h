@@ -117,9 +117,9 @@ class Observer {
   // Play begins at `frame`, with no command or effect. Bookmarks are the store's, on a resume.
   virtual void admitted(Time /*now*/, const Title& /*title*/, FrameIndex /*frame*/,
                         std::span<const FrameIndex> /*bookmarks*/, AccessId /*node*/) {}
-  // For a live edition: just before `admitted`, and whenever its recording is extended or stopped.
-  // `edge` moves on at normal speed, and is beyond `end` once the programme is over.
-  virtual void is_live(Time /*now*/, FrameIndex /*edge*/, FrameIndex /*end*/) {}
+  // For a live edition: just before `admitted`, and whenever its end is moved or recorded.
+  // `edge` moves on at normal speed, and is beyond the end once the programme is over.
+  virtual void is_live(Time /*now*/, FrameIndex /*edge*/, const Extent& /*extent*/) {}
   // Override this for the code, or `refused` for the words alone.
   virtual void refused_with(Time now, Refusal /*code*/, std::string_view reason) {
     refused(now, reason);

@@ -9,6 +9,7 @@
 #include "client/box/circuit_breaker.h"
 #include "client/box/inquiry.h"
 #include "client/box/intake.h"
+#include "client/box/live_edge.h"
 #include "client/box/place_keeper.h"
 #include "client/box/playout.h"
 #include "client/box/roaming.h"
@@ -83,7 +84,7 @@ class Playback {
   const std::optional<Inquiry::Failure>& refusal() const { return refusal_; }  // by a node
   const Title& title() const { return title_; }
   FrameIndex position(Time now) const { return playout_.on_screen(now); }
-  std::optional<FrameIndex> live_edge(Time now) const;
+  std::optional<FrameIndex> live_edge(Time now) const { return live_.furthest(now); }
   auth::WallTime date(Time now) const;  // by the cluster's clock
   Counters counters() const;
 
@@ -96,9 +97,9 @@ class Playback {
   void receive(Time now, const wire::Recalled& recalled);
   void receive(Time now, Address from, const wire::Status& status);
   bool stop(Time now, const wire::Status& status);
-  void resize(Time now, FrameIndex end);
+  void hear_of_end(Time now, const wire::Status& status);
   void tell_of_live_edge(Time now);
-  Date exact_date(Time now) const;
+  Seconds memory() const;  // how long a stretch of the title the box can hold
   void take_grant(Time now, const std::string& grant);
   void go_on_record(Time now);
   void follow_roaming(Time now);
@@ -127,6 +128,8 @@ class Playback {
   void save_stand_in(Time now);
   void save_place(Time now, Place picture, std::optional<Time> at);
   void reach_end(Time now);
+  void await_film(Time now);
+  void keep_within_film(Time now);
   bool can_start(Time now) const;
   void mind_line(Time now);
   void mind_blank(Time now);
@@ -158,6 +161,7 @@ class Playback {
   Playout playout_;
   PlaceKeeper keeper_;
   Saver saver_;
+  LiveEdge live_{title_.timeline, saver_.clock(), id_};
   std::optional<Roaming> roaming_;
   CheckIn check_in_{hub_, id_, uplink_};
   CircuitBreaker breaker_;
@@ -181,8 +185,7 @@ class Playback {
   std::uint32_t current_number_ = 0;
   WaitingCommands waiting_;
   Time withhold_until_{};
-  Time renew_at_ = kNever;  // so that its node feeds it to the title's new end
-  Time pressed_at_{};       // or admitted
+  Time pressed_at_{};  // or admitted
 
   std::int64_t began_ms_;
   Time now_;

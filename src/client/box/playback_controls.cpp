@@ -104,6 +104,7 @@ void Playback::showing(Time now, FrameIndex frame) { playout_.showing(now, frame
 
 void Playback::reached(Place place, std::optional<Time> at) {
   place.frame = clamp(place.frame);
+  place.finished &= !title_.timeline.extent.is_planned;
   keeper_.name(place, at);
 }
 
@@ -231,15 +232,38 @@ void Playback::catch_up(Time now) {
   if (playout_.over() && waiting_.empty()) return reach_end(now);
   if (playout_.phase() == before) return;
   if (playout_.phase() == Phase::kHeld && waiting_.empty()) current_number_ = demand(now);
-  if (playout_.phase() == Phase::kInterrupted) {
-    current_number_ = demand(now);
-    const Command resume{.frame = playout_.next(), .automatic = true};
-    const bool pressed = !waiting_.empty() && waiting_.newest()->command.id != 0;
-    start_over(now, pressed ? waiting_.newest()->command : resume);
-  }
+  if (playout_.phase() == Phase::kInterrupted) await_film(now);
 }
 
+void Playback::await_film(Time now) {
+  current_number_ = demand(now);
+  const Command resume{.frame = playout_.next(), .automatic = true};
+  const bool pressed = !waiting_.empty() && waiting_.newest()->command.id != 0;
+  start_over(now, pressed ? waiting_.newest()->command : resume);
+}
+
+// A box may hear of a programme's recorded end only once it is there, or beyond it.
+void Playback::keep_within_film(Time now) {
+  const Extent& extent = title_.timeline.extent;
+  if (extent.is_planned) return;
+  if (const auto* newest = waiting_.newest(); newest && newest->command.frame >= extent.end) {
+    Command command = newest->command;
+    command.frame = extent.last();
+    waiting_.clear();
+    if (!is_unannounced(command)) start_over(now, command);
+  }
+  if (playout_.next() < extent.end) return;
+  const bool is_still = playout_.phase() == Phase::kWaiting || playout_.phase() == Phase::kPaused;
+  is_still ? playout_.cue(extent.last()) : playout_.end_here(now);
+}
+
+// A planned end may have been moved since this box's node last heard from the store. So the picture
+// waits there, as for any film that does not come: see journal/an-end-is-a-recorded-fact.md.
 void Playback::reach_end(Time now) {
+  if (title_.timeline.extent.is_planned) {
+    playout_.interrupt(now, now);
+    return await_film(now);
+  }
   if (!options_.waits_at_end) return close(now, CloseReason::kEnd);
   playout_.stop(now);
   playout_.cue(clamp(playout_.next()));
@@ -303,8 +327,7 @@ void Playback::follow_playout(Time now) {
     start_over(now, {.frame = playout_.next(), .automatic = true});
   }
   const bool playing = playout_.phase() == Phase::kPlaying;
-  if (playing && waiting_.empty() && (now >= renew_at_ || node_is_astray(now))) {
-    if (now >= renew_at_) renew_at_ = kNever;
+  if (playing && waiting_.empty() && (live_.take_renewal(now) || node_is_astray(now))) {
     // Playing afresh, as far as the node can tell, sets it right. The viewer sees nothing of it.
     current_number_ = demand(now);
     intake_.count_afresh();

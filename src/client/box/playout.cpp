@@ -136,6 +136,13 @@ void Playout::interrupt(Time now, Time stopped_at) {
   observer_.interrupted(now);
 }
 
+void Playout::end_here(Time now) {
+  stop(now);
+  phase_ = Phase::kEnded;
+  next_ = timeline_.extent.end;
+  if (shown_ < timeline_.extent.last()) gap_since_ = now;
+}
+
 void Playout::showing(Time now, FrameIndex frame) {
   const bool stopped = phase_ == Phase::kWaiting || phase_ == Phase::kPaused;
   if (!screen_ || stopped) return;

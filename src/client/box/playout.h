@@ -47,6 +47,9 @@ class Playout {
   // Ends whatever governs the picture; `begin` then hands it to the command.
   void stop(Time now);
   void begin(Time now, const Command& command, std::optional<FrameIndex> live_edge = {});
+  void interrupt(Time now, Time stopped_at);
+  // The film turns out to end at the next frame, or before it.
+  void end_here(Time now);
   // Goes on from kHeld, with all that the decoder has.
   void go_on(Time now);
   void showing(Time now, FrameIndex frame);
@@ -94,7 +97,6 @@ class Playout {
   bool awaits_film() const;
   Time interrupts_at() const;
   Duration left_to_show(Time now) const;
-  void interrupt(Time now, Time stopped_at);
   void play(Time now);
   bool rebuffers(Time now) const;
   void scan(Time now);

@@ -160,7 +160,9 @@ Roaming::Cause Roaming::cause(Time now) const {
   if (std::ranges::all_of(hub_.nodes(), is_current)) return Cause::kNone;
   if (current_->is_excused(now)) return Cause::kNone;
   if (current_->failed()) return Cause::kFailure;
-  if (current_->sends_away()) return Cause::kSentAway;
+  if (current_->sends_away() || current_->knows_fewer_than(condition_.frames_needed)) {
+    return Cause::kSentAway;
+  }
   // A move costs two nodes a start, so it is made only towards spare time.
   if (current_->peers_busy()) return Cause::kNone;
   if (current_->full()) return Cause::kSentAway;
@@ -213,6 +215,9 @@ Roaming::Verdict Roaming::judge(Time now) const {
   const Attachment& candidate = *trial_->candidate;
   if (candidate.failed() || candidate.sends_away()) return Verdict::kStay;
   const Cause why = cause(now);
+  if (why != Cause::kFailure && candidate.knows_fewer_than(condition_.frames_needed)) {
+    return Verdict::kStay;
+  }
   if (is_by_choice(trial_->cause)) {
     // A box that comes to be in need asks again, as one who has to be taken.
     if (!condition_.settled || !is_by_choice(why) || candidate.full()) return Verdict::kStay;

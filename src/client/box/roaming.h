@@ -19,10 +19,11 @@ class Roaming {
   // What the session feels, as far as it bears on moving.
   struct Condition {
     bool starving = false;
-    bool pressed = false;     // it lacks film that it needs soon, or a command waits
-    bool nearly_dry = false;  // the picture will stop within half a second
-    bool settled = false;     // admitted, with no command waiting
-    Piece sample;             // to ask of a candidate that has no cause to send anything
+    bool pressed = false;          // it lacks film that it needs soon, or a command waits
+    bool nearly_dry = false;       // the picture will stop within half a second
+    bool settled = false;          // admitted, with no command waiting
+    Piece sample;                  // to ask of a candidate that has no cause to send anything
+    FrameIndex frames_needed = 0;  // of which its node must know
   };
 
   // It keeps `hub`. `make_want` gives the session's state whenever that is to be sent.

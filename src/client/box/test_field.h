@@ -54,7 +54,7 @@ class Node final : public access::test::Host {
                                  .token_key = cluster.keys.billing,
                                  .seed = 100 + id_,
                                  .service_groups = service_groups_},
-                  cluster.directory, *this, *store_);
+                  own_directory ? *own_directory : cluster.directory, *this, *store_);
     endpoint = &*logic;
   }
 
@@ -68,6 +68,7 @@ class Node final : public access::test::Host {
   void reach_store(bool reachable) { store_->reachable = reachable; }
   access::Status status() const { return logic->status(cluster.now); }
 
+  std::optional<Directory> own_directory;  // from its next start, in place of the cluster's
   Loss plant_loss;
   Duration reads_late{};
   Time behind_since = kNever;  // with its groups

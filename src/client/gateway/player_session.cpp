@@ -122,7 +122,9 @@ void PlayerSession::follow_lull(Duration still_for, Report::Buffer buffer) {
 }
 
 void PlayerSession::reached(Place place, Time at) {
-  if (!is_open() || sitting_.may_only_refill || is_short_of_saved_place(place)) return;
+  if (!is_open()) return;
+  place.finished &= !timeline_->extent.is_planned;
+  if (sitting_.may_only_refill || is_short_of_saved_place(place)) return;
   sitting_.saw_the_end = place.finished && (!place.is_estimate() || sitting_.reported);
   if (std::exchange(sitting_.named, place) == place) return;
   deck_.call(Deck::Reached{place, at, sitting_.saw_the_end});
@@ -171,13 +173,22 @@ void PlayerSession::tell(const settop::Notice& notice) {
     order_.grant.clear();
     return tune_in();
   }
-  if (notice.live && timeline_) timeline_->extent.end = notice.live->end;
+  if (notice.live && timeline_) {
+    timeline_->extent = notice.live->extent;
+    live_edge_ = Phase::passing(timeline_->time_of(notice.live->edge), notice.live->at);
+  }
   if (notice.kind == kAdmitted) {
     stage_ = Stage::kOpen;
     recall_place_to_spare();
   }
   if (notice.kind == kRefused || notice.kind == kClosed) stage_ = Stage::kShut;
   player_.tell(notice);
+}
+
+Seconds PlayerSession::furthest_jump(Time now) const {
+  // The box's clock may have been set back since it named the edge.
+  constexpr Seconds kJumpBehindEdge = 1;
+  return std::max(0.0, live_edge(now) - kJumpBehindEdge);
 }
 
 }  // namespace kvod::gateway

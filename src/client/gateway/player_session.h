@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/core/phase.h"
 #include "client/gateway/deck.h"
 #include "client/settop/screen.h"
 
@@ -72,6 +73,10 @@ class PlayerSession final : public settop::Screen {
   bool has_been_admitted() const { return timeline_.has_value(); }
   bool has_recalled() const { return sitting_.saved.has_value(); }
   const std::string& grant() const { return order_.grant; }
+  // Both are infinite for a film that was never live. Beyond its live edge a box would start
+  // elsewhere than it was told, so a jump stays short of that.
+  Seconds live_edge(Time now) const { return live_edge_.position_at(now); }
+  Seconds furthest_jump(Time now) const;
 
  private:
   // Why the picture has stood still.
@@ -108,6 +113,7 @@ class PlayerSession final : public settop::Screen {
   Stage stage_ = Stage::kShut;
   Deck::Tuning tuning_;  // the last
   std::optional<Timeline> timeline_;
+  Phase live_edge_ = Phase::already();
   Sitting sitting_;
 };
 

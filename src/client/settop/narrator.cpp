@@ -69,12 +69,12 @@ void Narrator::admitted(Time, const Title& title, FrameIndex frame,
                 .live = std::exchange(live_, std::nullopt)});
 }
 
-void Narrator::is_live(Time, FrameIndex edge, FrameIndex end) {
-  live_ = {edge, end};
+void Narrator::is_live(Time now, FrameIndex edge, const Extent& extent) {
+  live_ = {edge, now, extent};
   if (!is_open_) return;
-  title_.timeline.extent.end = end;
+  title_.timeline.extent = extent;
   screen_.tell({.kind = Kind::kResized,
-                .text = "The programme now ends at " + clock(end),
+                .text = "The programme ends at " + clock(extent.end),
                 .frame = shown_,
                 .live = std::exchange(live_, std::nullopt)});
 }

@@ -17,7 +17,7 @@ class Narrator final : public box::Observer {
   bool inspect(const wire::BlockName& name, ByteView plaintext) override;
   void admitted(Time now, const Title& title, FrameIndex frame,
                 std::span<const FrameIndex> bookmarks, AccessId node) override;
-  void is_live(Time now, FrameIndex edge, FrameIndex end) override;
+  void is_live(Time now, FrameIndex edge, const Extent& extent) override;
   void refused_with(Time now, box::Refusal code, std::string_view reason) override;
   void granted(Time now, const std::string& grant) override;
   void reached_end(Time now) override;

@@ -37,7 +37,7 @@ std::string Notice::to_json() const {
   }
   if (kind == Kind::kRefused) json["may_pass"] = may_pass();
   if (kind == Kind::kScanning) json["speed"] = speed;
-  if (live) json.update({{"live_edge", live->edge}, {"frames", live->end}});
+  if (live) json.update({{"live_edge", live->edge}, {"frames", live->extent.end}});
   if (automatic) json["automatic"] = true;
   if (kind == Kind::kGap) json["count"] = count;
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -28,11 +28,12 @@ struct Notice {
     kTokenRejected,
     kEnded,  // a box that waits at the film's end has got there
     kWaiting,
-    kResized,  // the recording has been extended or stopped
+    kResized,  // the programme's end has been moved or recorded
   };
   struct Live {
     FrameIndex edge = 0;  // moves on at normal speed, also beyond the end
-    FrameIndex end = 0;
+    Time at;              // when the edge was there
+    Extent extent;
   };
 
   Kind kind{};

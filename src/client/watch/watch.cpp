@@ -85,7 +85,7 @@ class Viewing final : public settop::Screen {
     }
     os::log(fmt::format("{}\n", options_.json ? notice.to_json() : notice.text));
     if (!options_.json) offer(notice.others);
-    if (notice.live) title_.timeline.extent.end = notice.live->end;
+    if (notice.live) title_.timeline.extent = notice.live->extent;
     if (notice.kind == Notice::Kind::kScanning) scan_speed_ = notice.speed;
     if (notice.kind == Notice::Kind::kClosed) finish_.set(io::Loop::now());
     if (notice.close_reason > box::CloseReason::kQuit) {

@@ -128,9 +128,11 @@ Order Desk::extend(const std::string& name, Seconds by) {
   }
   order.set_until_ms(ms_of(after(until, by)));
   refuse_a_taken_port(order, list());
-  const auto extend = [&](Order& stored) { stored.set_until_ms(order.until_ms()); };
+  const auto extend = [&](Order& stored) { merge(order, stored); };
   const std::optional<Order> extended = orders_.amend(order.id(), extend);
-  if (!extended) throw Error("the order for \"{}\" was stopped meanwhile", name);
+  if (!extended || extended->stopped()) {
+    throw Error("the recording of \"{}\" has ended meanwhile", name);
+  }
   return *extended;
 }
 

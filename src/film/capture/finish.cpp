@@ -16,7 +16,6 @@
 #include "film/replication/throttle.h"
 #include "protocol/auth/grant.h"
 #include "service/store/catalog/claim.h"
-#include "service/store/etcd/agreed_clock.h"
 #include "service/store/session_report.h"
 
 namespace kvod::capture {
@@ -110,18 +109,20 @@ bool list_live_edition(const Order& order, const Site& site) {
   Title title = title_of(order);
   const std::optional<Title> listed = catalog.find(title.id);
   if (listed && listed->timeline == title.timeline) return true;
-  // Nodes remember the title, so after a restore it may be all that knows of an extension.
-  if (listed && listed->timeline.extent.end > title.timeline.extent.end && !order.stopped()) {
-    Order extended = order;
+  // Nodes remember the title, so after a restore it may be all that knows of the latest end.
+  if (listed && listed->timeline.extent.supersedes(title.timeline.extent)) {
+    Order later = order;
     const Timeline& timeline = listed->timeline;
-    extended.set_until_ms(ms_of(air_date(timeline, timeline.first_frame(timeline.blocks() - 1))) +
-                          2);
-    Orders(site.cluster.store).amend(order.id(), std::bind_front(merge, extended));
+    later.set_stopped(!timeline.extent.is_planned);
+    later.set_until_ms(ms_of(air_date(timeline, timeline.first_frame(timeline.blocks() - 1))) + 2);
+    Orders(site.cluster.store).amend(order.id(), std::bind_front(merge, later));
     return true;
   }
   if (listed) {
     catalog.amend(title.film_key(), [&](store::Film& film) {
-      if (film.editions.contains(title.id)) film.editions.at(title.id).timeline = title.timeline;
+      if (!film.editions.contains(title.id)) return;
+      Extent& extent = film.editions.at(title.id).timeline.extent;
+      if (title.timeline.extent.supersedes(extent)) extent = title.timeline.extent;
     });
     return true;
   }
@@ -139,14 +140,13 @@ bool list_live_edition(const Order& order, const Site& site) {
 }
 
 void finish(const Order& order, const Site& site, const std::stop_token& stop) {
+  ensure(order.stopped(), "a recording is finished only once its end is in the store");
   const store::Claim claim(site.cluster.store, order.film_id());
   if (!claim.is_ours()) return;
   store::Catalog catalog(site.cluster.store);
   Orders orders(site.cluster.store, stop);
   if (!list_live_edition(order, site)) return orders.erase(order.id());
-  // This recorder may have been cut off from the store while the end was moved.
-  const std::optional<Order> latest = orders.amend(order.id(), std::bind_front(merge, order));
-  if (!latest || latest->until_ms() != order.until_ms()) return;
+  if (!orders.has(order.id())) return;  // the store awaits its restore
   // Otherwise it has been done already, or the operator has ingested a master over it.
   if (is_current(catalog, order, order.id())) {
     const Title live = title_of(order);
@@ -186,9 +186,6 @@ void expire(const Order& order, const Site& site) {
   // No grant is given or renewed for a retired edition.
   const bool viewers_have_gone = now >= date_of_ms(order.finished_ms()) + auth::Grant::kLasts;
   if (!is_due && !viewers_have_gone) return;
-  // A recorder goes by its own clock until the members have answered, and an erasure is final.
-  const std::optional<Date> agreed = store::ask_date(site.cluster.store, std::chrono::seconds(3));
-  if (!agreed || *agreed + std::chrono::seconds(1) < now) return;
 
   store::Catalog catalog(site.cluster.store);
   std::vector<std::uint64_t> editions{order.id()};

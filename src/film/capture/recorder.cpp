@@ -53,10 +53,12 @@ Recorder::Recorder(Site site)
 
 // While the store is away the takes go on, by the orders as they were.
 void Recorder::follow(Orders& stored) {
+  if (!site_.agreed_date()) return;
   const std::string failure = failure_of([&] {
     std::string unreadable;
     std::vector<Order> orders = stored.read([&](const std::string& why) { unreadable = why; });
     reconcile(stored, orders);
+    for (Order& order : orders) stop_at_its_end(stored, order);
     take_up(orders);
     const std::scoped_lock lock(mutex_);
     has_read_orders_ = true;
@@ -78,7 +80,8 @@ void Recorder::reconcile(Orders& stored, std::vector<Order>& orders) const {
       orders.push_back(own);
       return;
     }
-    if (job.take && own.has_format() && stored.is_purged(id)) {
+    // A purge erases the chunks, and servers that lack those take no more.
+    if (job.take && job.take->figures().is_late() && stored.is_purged(id)) {
       stored.erase(id);
       orders.erase(read);
       return;
@@ -87,6 +90,18 @@ void Recorder::reconcile(Orders& stored, std::vector<Order>& orders) const {
     merge(own, *read);
     if (read->SerializeAsString() != before) stored.amend(id, std::bind_front(merge, own));
   });
+}
+
+// Makes the planned end a fact, unless the operator has moved it first. After a restore the catalog
+// may know of a later end, so the recorder must have compared the two.
+void Recorder::stop_at_its_end(Orders& stored, Order& order) const {
+  if (order.stopped() || stage_of(order, site_.date()) != Stage::kFinishing) return;
+  const std::optional<Job> job = find(order.id());
+  if (!job || job->listed != timeline_of(order).extent) return;
+  const auto stop = [&](Order& latest) {
+    if (latest.until_ms() == order.until_ms()) latest.set_stopped(true);
+  };
+  order = stored.amend(order.id(), stop).value_or(order);
 }
 
 void Recorder::take_up(const std::vector<Order>& orders) {
@@ -116,13 +131,13 @@ void Recorder::take_up(const std::vector<Order>& orders) {
 void Recorder::list(std::uint64_t id) {
   const std::optional<Job> job = find(id);
   if (!job || !job->take || job->take->figures().blocks == 0 || !job->order.has_format() ||
-      job->listed_until_ms == job->order.until_ms()) {
+      job->listed == timeline_of(job->order).extent) {
     return;
   }
   const std::string failure = failure_of([&] { list_live_edition(job->order, site_); });
   change(id, [&](Job& own) {
     own.why_unlisted = failure;
-    if (failure.empty()) own.listed_until_ms = job->order.until_ms();
+    if (failure.empty()) own.listed = timeline_of(job->order).extent;
   });
 }
 
@@ -130,7 +145,8 @@ void Recorder::tend(std::uint64_t id, const std::stop_token& stop) {
   const std::optional<Job> job = find(id);
   if (!job || steady_now() < job->tend_at) return;
   const Stage stage = stage_of(job->order, site_.date());
-  const bool is_whole = stage == Stage::kFinishing && job->take && job->take->figures().is_whole;
+  const bool is_whole = stage == Stage::kFinishing && job->order.stopped() && job->take &&
+                        job->take->figures().is_whole;
   if (!is_whole && stage != Stage::kRecorded && stage != Stage::kMissed) return;
   const std::string failure =
       failure_of([&] { is_whole ? finish(job->order, site_, stop) : expire(job->order, site_); });

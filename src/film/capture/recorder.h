@@ -24,7 +24,7 @@ class Recorder {
   struct Job {
     Order order;
     std::shared_ptr<Take> take;
-    std::optional<std::int64_t> listed_until_ms;
+    std::optional<Extent> listed;
     std::string why_unlisted;
     std::string why_unfinished;
     Time tend_at;
@@ -33,6 +33,7 @@ class Recorder {
   void follow(Orders& stored);
   void reconcile(Orders& stored, std::vector<Order>& orders) const;
   void take_up(const std::vector<Order>& orders);
+  void stop_at_its_end(Orders& stored, Order& order) const;
   void list(std::uint64_t id);
   void tend(std::uint64_t id, const std::stop_token& stop);
   void for_each_job(const std::function<void(std::uint64_t)>& work) const;

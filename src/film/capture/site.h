@@ -10,8 +10,12 @@ struct Site {
   std::uint32_t recorder = 0;
   std::uint32_t ip = 0;
   ingest::Destination cluster;
-  Directory in_file;           // the nodes of the cluster file
-  std::function<Date()> date;  // for any thread
+  Directory in_file;  // the nodes of the cluster file
+  // For any thread. It is empty until the store's members have told the date. A recorder takes up
+  // no order until then, since by a wrong clock it would record slates, or erase a title early.
+  std::function<std::optional<Date>()> agreed_date;
+
+  Date date() const { return agreed_date().value(); }
 };
 
 }  // namespace kvod::capture

@@ -34,6 +34,8 @@ std::vector<ServerId> choose_voters(TitleId title, const Site& site) {
 
 }  // namespace
 
+bool Take::Figures::is_late() const { return behind > kWorthTelling; }
+
 Take::Take(const Site& site, Order order)
     : site_(site),
       began_(site.date()),
@@ -81,7 +83,7 @@ Troubles Take::troubles() const {
     if (std::optional<Trouble> trouble = trouble_of_hearing()) troubles.push_back(*trouble);
   }
   const std::vector<std::string> absent = panel_ ? panel_->absentees() : std::vector<std::string>();
-  if (figures.behind > kWorthTelling && now > after(began_, 3 * kWorthTelling)) {
+  if (figures.is_late() && now > after(began_, 3 * kWorthTelling)) {
     troubles.push_back(
         {"recording_late",
          fmt::format("\"{}\" is stored {:.0f} s behind the air, so its viewers stall: {}", name,
@@ -145,7 +147,8 @@ void Take::listen() {
   if (listener_) return;
   const Order own = order();
   const auto feed = std::ranges::find(own.feeds(), site_.recorder, &Order::Feed::recorder);
-  auto listener = std::make_unique<Listener>(FeedUrl::parse(feed->url()), site_.ip, site_.date);
+  auto listener = std::make_unique<Listener>(FeedUrl::parse(feed->url()), site_.ip,
+                                             [this] { return site_.date(); });
   const std::scoped_lock lock(mutex_);
   listener_ = std::move(listener);
   failure_.clear();

@@ -19,6 +19,8 @@ class Take {
     std::uint64_t missing_frames = 0;
     Seconds behind = 0;  // the air, at the end of the last stored block
     bool is_whole = false;
+
+    bool is_late() const;
   };
 
   // Keeps the reference.

@@ -39,7 +39,7 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
        .ip = node.address.ip,
        .cluster = {store, keys, cluster.all(cluster::Role::kServer).size()},
        .in_file = cluster.directory(),
-       .date = [&clock] { return clock.date(io::Loop::now()).value_or(store::date_now()); }});
+       .agreed_date = [&clock] { return clock.date(io::Loop::now()); }});
 
   const auto troubles = [&] {
     return joined({recorder.status().troubles, reachability.troubles()});

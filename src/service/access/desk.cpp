@@ -64,6 +64,7 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
     description.set_frames(title->timeline.extent.end);
     if (const std::optional<Date> since = title->timeline.extent.live_since) {
       description.set_live_since_ms(since->time_since_epoch().count());
+      description.set_end_is_planned(title->timeline.extent.is_planned);
     }
     if (title->rate != kOneStream) {
       description.set_rate_streams(static_cast<float>(to_streams(title->rate)));

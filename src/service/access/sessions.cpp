@@ -81,6 +81,8 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
     } else if (purged) {
       turn_away(caller, want.session(), purged);
     }
+  } else if (const std::optional<wire::Want> held = held_to_end(want, title->timeline.extent)) {
+    this->want(now, caller, *held, accepting);
   } else if (!is_valid(want, title->timeline) ||
              !title->shares_edition_with(TitleId{want.title()})) {
     ++counters_["box_message_malformed"];
@@ -227,6 +229,7 @@ void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& 
   } else {
     if (store_.stop_list().stale) return;
     reporter_.stand_in(now, report, title->timeline, want);
+    describe_end(title->timeline.extent, *answer.mutable_checked_in());
   }
   boxes_.send(caller, answer);
 }
@@ -476,7 +479,7 @@ void Sessions::send_status(Time now, Session& session) {
     }
   }
   if (const Title* title = session.is_live ? directory_.find(session.title) : nullptr) {
-    status.set_frames(title->timeline.extent.end);
+    describe_end(title->timeline.extent, status);
   }
   const Time again = now + (pace_ == Pace::kPunctual ? kStatusRepeat : kStatusRepeatWhenBusy);
   session.status_at = streams_.describe(now, session, status) ? kNever : again;

@@ -179,6 +179,9 @@ void Film::merge(const Film& other) {
     Edition& edition = editions.try_emplace(id, theirs).first->second;
     edition.replaced_at = std::max(edition.replaced_at, theirs.replaced_at);
     edition.rolled_back |= theirs.rolled_back;
+    if (Extent& extent = edition.timeline.extent; theirs.timeline.extent.supersedes(extent)) {
+      extent = theirs.timeline.extent;
+    }
   }
   delivered_as.insert(other.delivered_as.begin(), other.delivered_as.end());
   masters.insert(other.masters.begin(), other.masters.end());
@@ -192,7 +195,8 @@ bool Film::lacks_a_change_of(const Film& other) const {
     lacks |= part.version < theirs.version;
   });
   return lacks || std::ranges::any_of(other.editions, [this](const auto& each) {
-           return !editions.contains(each.first);
+           return !editions.contains(each.first) ||
+                  each.second.timeline.extent.supersedes(editions.at(each.first).timeline.extent);
          });
 }
 

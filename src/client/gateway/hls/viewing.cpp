@@ -27,10 +27,9 @@ constexpr Seconds kMostAhead = 6;    // of the box's clock
 constexpr Seconds kCloseEnough = 2;  // the box need not jump for this
 
 // From a box's live edge. The box has film for 2 s beyond it, and a player wants three segments
-// before the playlist's end. The box's clock may have been set back since it named the edge.
+// before the playlist's end.
 constexpr Seconds kListedBeyondEdge = 1.5;
 constexpr Seconds kStartBehindEdge = 2;
-constexpr Seconds kJumpBehindEdge = 1;
 
 Outcome outcome_of(const settop::Notice& refusal) {
   if (refusal.refusal == box::Refusal::kNoSuchTitle) return Outcome::kNotFound;
@@ -97,10 +96,7 @@ void Viewing::tune(const Title& title, std::string folder) {
 void Viewing::tell(Time now, const settop::Notice& notice) {
   using enum settop::Notice::Kind;
   if (last_word_) return;
-  if (notice.live) {
-    title_.timeline.extent.end = notice.live->end;
-    live_edge_ = Phase::passing(title_.timeline.time_of(notice.live->edge), now);
-  }
+  if (notice.live) title_.timeline.extent = notice.live->extent;
   if (notice.kind == kAdmitted && title_.protection && title_.protection->keys.empty()) {
     session_.suspend();
     parting_ = Parting::kSaidGoodbye;  // so the next request begins a viewing that looks again
@@ -177,7 +173,7 @@ void Viewing::refuse_all(const Answer& answer) {
 
 void Viewing::advance(Time now) {
   if (!waiting_.empty()) busy_at_ = now;
-  if (is_admitted()) steering_->jump_no_further_than(live_edge_.position_at(now) - kJumpBehindEdge);
+  if (is_admitted()) steering_->jump_no_further_than(session_.furthest_jump(now));
   const auto is_given_up = [](const Waiting& waiting) { return waiting.request.reply.expired(); };
   if (std::erase_if(waiting_, is_given_up) > 0 && waiting_.empty()) {
     parting_ = Parting::kGaveUpARequest;
@@ -265,13 +261,15 @@ std::optional<Answer> Viewing::header(Time now, Waiting& waiting) {
 }
 
 SegmentIndex Viewing::recorded(Time now) const {
-  const Seconds listed = live_edge_.position_at(now) + kListedBeyondEdge;
-  return listed >= title_.timeline.length() ? segments_->count() : segments_->at(listed);
+  const Seconds listed = session_.live_edge(now) + kListedBeyondEdge;
+  if (listed < title_.timeline.length()) return segments_->at(listed);
+  // The last segment ends the playlist, and a player never asks for that again.
+  return segments_->count() - (title_.timeline.extent.is_planned ? 1 : 0);
 }
 
 Answer Viewing::playlist(Time now, const Request& request) {
   const Timeline& timeline = title_.timeline;
-  const Seconds last = std::clamp(live_edge_.position_at(now) - kStartBehindEdge, 0.0,
+  const Seconds last = std::clamp(session_.live_edge(now) - kStartBehindEdge, 0.0,
                                   timeline.time_of(timeline.extent.last()));
   Start start{std::min(request.start.value_or(tracker_->picture()), last), request.trim};
   if (timeline.extent.live_since) start.recorded = recorded(now);
@@ -310,7 +308,7 @@ Answer Viewing::entrance(Time now, const Request& request, const std::string& fo
     const auto after = [&](Seconds edge) {
       return *since + to_date(edge - timeline.live_edge(*since)).time_since_epoch();
     };
-    terms.growth = {after(-kListedBeyondEdge), after(live_edge_.position_at(now))};
+    terms.growth = {after(-kListedBeyondEdge), after(session_.live_edge(now))};
   }
   return {.text = dash_manifest(title_, terms)};
 }

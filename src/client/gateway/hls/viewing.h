@@ -3,7 +3,6 @@
 #include <list>
 #include <set>
 
-#include "base/core/phase.h"
 #include "client/gateway/hls/cursors.h"
 #include "client/gateway/hls/steering.h"
 #include "client/gateway/hls/tracker.h"
@@ -83,7 +82,6 @@ class Viewing {
   Title title_;
   std::vector<Title> variants_;  // empty unless it has renditions
   std::string folder_;
-  Phase live_edge_ = Phase::already();
   std::optional<Segments> segments_;
   std::optional<Steering> steering_;
   std::optional<Tracker> tracker_;

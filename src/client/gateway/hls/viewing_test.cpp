@@ -33,6 +33,20 @@ TEST_F(HlsViewing, AStepBackBringsAgainWhatTheCacheHasDropped) {
   EXPECT_EQ(place, 10);
 }
 
+TEST_F(HlsViewing, OnlyAProgrammesRecordedEndEndsItsPlaylistAndFinishesIt) {
+  stored = 5950;
+  get({});
+  EXPECT_EQ(fetch(595, 599), Outcome::kOk);
+  for (const bool is_planned : {true, false}) {
+    const Extent extent{.end = 6000, .live_since = Date(), .is_planned = is_planned};
+    box_says({.kind = Kind::kResized, .live = {{6100, now, extent}}});
+    const std::string playlist = get({Resource::Kind::kPlaylist})->text;
+    EXPECT_EQ(playlist.find("#EXT-X-ENDLIST") == std::string::npos, is_planned);
+    says(599);
+    EXPECT_NE(named.finished, is_planned);
+  }
+}
+
 TEST_F(HlsViewing, AnOutageIsWaitedOut) {
   EXPECT_EQ(fetch(0, 10), Outcome::kOk);
   outage = true;

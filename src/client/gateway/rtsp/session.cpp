@@ -66,9 +66,7 @@ void Session::play(Range range, int scale) {
   const bool is_unasked = is_first && range.from == 0 && !order_.cue.is_given;
   if (is_first && range.from.value_or(0) == 0 && order_.cue.is_given) range.from = order_.cue.time;
   if (!is_first && range.from) range.from = follow_seek(*range.from);
-  // Beyond its live edge a box would start elsewhere than it was told.
-  constexpr Seconds kJumpBehindEdge = 1;
-  const Seconds furthest = std::max(0.0, live_edge_.position_at(io::Loop::now()) - kJumpBehindEdge);
+  const Seconds furthest = session_.furthest_jump(io::Loop::now());
   if (range.from > furthest) range.from = furthest;
   scale < 0 ? session_.sought(io::Loop::now()) : session_.key_pressed();
   const bool same_course = session_.is_open() && !range.from && scale == scale_;
@@ -262,9 +260,7 @@ void Session::show(const box::FrameRun& run) {
 
 void Session::tell(const settop::Notice& notice) {
   if (notice.live) {
-    Timeline& timeline = order_.title.timeline;
-    timeline.extent.end = notice.live->end;
-    live_edge_ = Phase::passing(timeline.time_of(notice.live->edge), io::Loop::now());
+    order_.title.timeline.extent = notice.live->extent;
     if (notice.kind == Kind::kAdmitted && wanted_ && wanted_->frame > notice.frame) {
       wanted_->frame = notice.frame;
     }

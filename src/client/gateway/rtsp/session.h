@@ -2,7 +2,6 @@
 
 #include <boost/asio/steady_timer.hpp>
 
-#include "base/core/phase.h"
 #include "client/gateway/player_session.h"
 #include "client/gateway/rtsp/carrier.h"
 #include "client/gateway/rtsp/receipts.h"
@@ -105,7 +104,6 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   Receipts receipts_;
   std::optional<playout::Playout> playout_;
   Time next_report_;
-  Phase live_edge_ = Phase::already();
   std::optional<Wanted> wanted_;
   std::optional<Goodbye> goodbye_;
   std::vector<std::function<void()>> kept_;  // film that the box presented before it had paused

@@ -115,8 +115,9 @@ std::optional<Format> find_format(PictureReel& reel, Date from, double stream_kb
 
 Timeline timeline_of(const Order& order) {
   const Format& format = order.format();
-  Timeline timeline{{format.frames_per_block(), format.rate_num(), format.rate_den()},
-                    {.live_since = date_of_ms(format.live_since_ms())}};
+  Timeline timeline{
+      {format.frames_per_block(), format.rate_num(), format.rate_den()},
+      {.live_since = date_of_ms(format.live_since_ms()), .is_planned = !order.stopped()}};
   const double blocks = timeline.on_air(date_of_ms(order.until_ms())) / timeline.block_length();
   timeline.extent.end =
       timeline.first_frame(std::max(1, static_cast<BlockIndex>(std::ceil(blocks))));

@@ -60,6 +60,7 @@ void write_edition(const Edition& edition, stored::Edition& out) {
   out.set_rolled_back(edition.rolled_back);
   if (const std::optional<Date> since = edition.timeline.extent.live_since) {
     out.set_live_since_ms(since->time_since_epoch().count());
+    out.set_end_is_planned(edition.timeline.extent.is_planned);
   }
 }
 
@@ -163,6 +164,7 @@ Edition read_edition(const stored::Edition& in) {
       .rolled_back = in.rolled_back()};
   if (in.has_live_since_ms()) {
     edition.timeline.extent.live_since.emplace(std::chrono::milliseconds(in.live_since_ms()));
+    edition.timeline.extent.is_planned = in.end_is_planned();
   }
   if (!edition.timeline.is_sound()) throw Error("a title lacks frames or a frame rate");
   for (const auto& rendition : in.renditions()) {
