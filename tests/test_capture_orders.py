@@ -1,12 +1,16 @@
 """An order to record outlasts a restore, an old copy of itself, and changes to the cluster."""
 
 import json
+import os
 import re
+import signal
+import subprocess
+from unittest import mock
 
 import pytest
 
 from feeds import CLOSED_GROUPS, frames_stored, free_group, listed, make_feed, on_air, order
-from harness import wait_until
+from harness import ROOT, wait_until
 from machines import MEMBERS, Machines
 from viewing import FPS, TITLE, decode_numbers
 from walled import Walled
@@ -63,6 +67,18 @@ def test_a_backup_from_before_the_start_and_an_extension_undoes_neither(cluster,
     assert_it_becomes_a_whole_film(cluster)
 
 
+@pytest.mark.xfail(raises=IndexError, reason="only the store and the recorders have an order")
+def test_an_order_outlasts_the_store_and_both_recorders_with_no_backup(cluster, feed):
+    order(cluster, feed[1])
+    with on_air(*feed, wraps_after_s=10):
+        cluster.await_copies_of_the_catalog(TITLE)
+    cluster.switch_off("recorder:0", "recorder:1")
+    cluster.empty_the_store()
+    cluster.switch_on_and_wait("recorder:0", "recorder:1")
+    wait_until(lambda: cluster.kvod("restore", "--from-nodes", expect=None) and listed(cluster))
+    assert cluster.json("capture", "list")["captures"][0]["name"] == TITLE
+
+
 def test_recorders_go_on_without_a_voter_that_has_left_the_cluster_file(cluster, feed):
     order(cluster, feed[1])
     with on_air(*feed, wraps_after_s=10) as sender:
@@ -83,6 +99,54 @@ def test_recorders_go_on_without_a_voter_that_has_left_the_cluster_file(cluster,
         cluster.switch_off("recorder:1")
         sender.wait()
     assert_it_becomes_a_whole_film(cluster)
+
+
+def test_a_server_that_has_no_vote_in_a_recording_can_be_removed(cluster, feed):
+    order(cluster, feed[1])
+    with on_air(*feed, wraps_after_s=10):
+        wait_until(lambda: len(list(cluster.folder.glob("server-*/*.recording"))) == 3)
+        [other] = [n for n in range(4) if not list(cluster.folder.glob(f"server-{n}/*.recording"))]
+        assert wait_until(lambda: listed(cluster))["state"] == "recording"
+        cluster.kvod("drain", "--remove", f"server:{other}")
+
+
+def test_recorders_that_are_restarted_in_turn_as_status_allows_lose_no_frame(cluster, feed):
+    def troubles(node):
+        return [trouble["kind"] for trouble in cluster.status(node).get("troubles", [])]
+
+    order(cluster, feed[1])
+    with on_air(*feed, wraps_after_s=10) as sender:
+        wait_until(lambda: listed(cluster))
+        for node in "recorder:0", "recorder:1":
+            cluster.switch_off(node)
+            cluster.switch_on_and_wait(node)
+            wait_until(lambda: not troubles(node) or sender.poll() is not None)
+        sender.wait()
+    assert_it_becomes_a_whole_film(cluster)
+
+
+def test_a_recorder_whose_clock_is_a_month_ahead_erases_no_kept_title(cluster, feed, tmp_path):
+    order(cluster, feed[1], "--keep", 7)
+    with on_air(*feed, wraps_after_s=10):
+        wait_until(lambda: listed(cluster))
+    cluster.kvod("capture", "stop", TITLE)
+    wait_until(lambda: cluster.json("capture", "list")["captures"][0]["state"] == "recorded")
+    shim = tmp_path / "clock.so"
+    subprocess.run(["cc", "-shared", "-fPIC", ROOT / "tests" / "record_check" / "clock.c",
+                    "-o", shim], check=True)
+    wrong = {"LD_PRELOAD": str(shim), "CLOCK_SHIFT_S": str(30 * 86_400)}
+    # A member that hangs holds up the date, but not the orders.
+    for member in MEMBERS[:2]:
+        cluster.switch_off("recorder:1")
+        os.killpg(cluster.running[member].pid, signal.SIGSTOP)
+        wait_until(lambda: cluster.kvod("capture", "list", expect=None).returncode == 0)
+        with mock.patch.dict(cluster.environment, wrong):
+            cluster.switch_on("recorder:1")
+        wait_until(lambda: (status := cluster.status("recorder:1"))["healthy"]
+                   and status["uptime_s"] > 3)
+        os.killpg(cluster.running[member].pid, signal.SIGCONT)
+        cluster.await_members()
+        assert cluster.on_view() == [TITLE]
 
 
 def test_renaming_a_rival_lists_it_and_purging_it_ends_its_order(cluster, feed):

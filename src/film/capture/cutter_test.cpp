@@ -210,7 +210,7 @@ struct Recording {
 };
 
 // The recorders take turns at the blocks, but for one that lacks some of the feed.
-Recording record(const std::vector<Feed>& feeds, Seconds length) {
+Recording record(const std::vector<Feed>& feeds, Seconds length, Ticks to_stretch = 0) {
   std::deque<Ear> ears(feeds.begin(), feeds.end());
   Order order;
   order.set_stream_kbps(kStreamKbps);
@@ -230,6 +230,7 @@ Recording record(const std::vector<Feed>& feeds, Seconds length) {
     while (const auto frame = pictures.receive()) recording.pictures.push_back(number_on(*frame));
   };
   Cursor cursor = first_cursor(order);
+  cursor.set_to_stretch(to_stretch);
   for (BlockIndex block = 0; block < timeline.blocks(); ++block) {
     std::vector<Layout> layouts;
     for (Ear& ear : ears) {
@@ -345,6 +346,20 @@ TEST_P(AFeed, ThatIsHeldUpAndThenComesInABurstLosesNoFrame) {
   const Recording recording = record({feed}, kLength + 4);
   EXPECT_EQ(distinct(recording.pictures), numbers(0, kPictures));
   EXPECT_LT(worst_of_sound(recording, 100, kPictures - 5), kInaudible);
+}
+
+TEST_P(AFeed, ThatIsStretchedRepeatsOnePictureAndItsSoundHasNoBreak) {
+  const Feed feed = steady_feed(GetParam());
+  const Recording recording =
+      record({feed, feed}, kLength, to_ticks(kCadence.time_of(1)) / 2 + 200);
+  std::vector<int> expected = numbers(0, kPictures - 1);
+  expected.insert(expected.begin() + 100, 99);
+  EXPECT_EQ(recording.pictures, expected);
+  const std::span sound = std::span(recording.sound).subspan(SoundReel::kRate).first(280'000);
+  const auto clicks = [](float one, float next) { return std::abs(next - one) > 2 * kInaudible; };
+  const auto is_quiet = [](float sample, float most) { return std::abs(sample) < most; };
+  EXPECT_EQ(std::ranges::adjacent_find(sound, clicks), sound.end());
+  EXPECT_TRUE(std::ranges::search_n(sound, 48, 0.1F, is_quiet).empty());
 }
 
 TEST_P(AFeed, WithOneWildTimestampKeepsItsLength) {

@@ -1,6 +1,7 @@
 #include "film/capture/desk.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/core/random.h"
 #include "film/capture/feed/url.h"
@@ -130,6 +131,14 @@ TEST(Turn, AWriterThatHearsNothingGoesAfterAStandbyThatHearsAnythingAndInTime) {
       EXPECT_LT(standby.comes_at(Turn::kPatience) + kEncoding, slate_at);
     }
   }
+}
+
+// As when both catch up after the servers were away.
+TEST(Turn, ExpectedToFailAWriterOfSlatesThatIsFarBehindGoesLastToo) {
+  constexpr Seconds kBehind = 60;
+  const Seconds slate_at = Turn{true, Heard::kNothing, Heard::kNothing}.comes_at(kBehind);
+  const Seconds whole_at = Turn{false, Heard::kNothing, Heard::kAll}.comes_at(kBehind);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(whole_at + kEncoding, slate_at), "slate_at");
 }
 
 }  // namespace

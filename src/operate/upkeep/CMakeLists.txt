@@ -1,2 +1,2 @@
-kvod_library(upkeep USES kvod_flash_folder kvod_flash_pool kvod_cluster kvod_store_catalog kvod_media
+kvod_library(upkeep USES kvod_capture kvod_flash_folder kvod_flash_pool kvod_cluster kvod_store_catalog kvod_media
              kvod_replication kvod_store_member kvod_tls)

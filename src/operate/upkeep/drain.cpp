@@ -8,6 +8,7 @@
 #include "base/core/inventory.h"
 #include "base/core/trouble.h"
 #include "base/io/loop.h"
+#include "film/capture/orders.h"
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/survey.h"
@@ -189,11 +190,12 @@ void require_other_copies(const cluster::Cluster& cluster, const cluster::AdminC
       server.name.to_string(), directory.find(films.front())->name, films.size());
 }
 
-// A recording's three servers are fixed, and no other is given its chunks.
-void require_no_recording(const Directory& directory) {
-  for (const auto& [id, title] : directory.titles()) {
-    if (!title.timeline.extent.live_since || title.retired) continue;
-    throw Error("'{}' is being recorded, and may need this server; --force goes ahead", title.name);
+// A recording's three voters are fixed, and no other server can take their place.
+void require_no_vote(const cluster::Cluster& cluster, ServerId server) {
+  const auto refuse = [](const std::string& why) { throw Error("{}; --force goes ahead", why); };
+  for (const capture::Order& order : capture::Orders(cluster::store_config(cluster)).read(refuse)) {
+    if (order.has_finished_ms() || std::ranges::count(order.voters(), raw(server)) == 0) continue;
+    throw Error("'{}' is being recorded on this server; --force goes ahead", order.name());
   }
 }
 
@@ -248,7 +250,7 @@ Json remove_server(const cluster::Cluster& cluster, cluster::NodeName name,
   const ServerId id{name.id};
   store::Catalog catalog(cluster::store_config(cluster));
   catalog.require_whole();
-  if (!options.force) require_no_recording(catalog.read());
+  if (!options.force) require_no_vote(cluster, id);
   // From the count until the store shows that it is leaving, so that the next one counts without
   // it.
   std::optional<store::Claim> turn;

@@ -5,6 +5,22 @@ namespace {
 
 // A feed's pictures arrive unevenly, by up to a decoder's buffer.
 constexpr Seconds kMostJitter = 1;
+// No network holds a feed back by so much for so long, and then lets it catch up.
+constexpr Seconds kLate = kMostJitter / 2;
+constexpr Seconds kStaysLate = 60;
+// About one sample of sound in each frame, which makes up for a clock that is 500 ppm slow.
+constexpr Ticks kStretchEachFrame = 2;
+
+// Takes one frame's share of a stretch. The pictures' clock moves only by whole frames, and the
+// result is how far from it the sound's is.
+Ticks stretch(Cursor& cursor, Ticks step) {
+  const auto in_whole_frames = [step](Ticks time) { return (time + step / 2) / step * step; };
+  const Ticks left = std::max<Ticks>(cursor.to_stretch() - kStretchEachFrame, 0);
+  const Ticks moved = in_whole_frames(cursor.to_stretch()) - in_whole_frames(left);
+  cursor.set_offset(wrap(static_cast<Ticks>(cursor.offset()) - moved));
+  cursor.set_to_stretch(left);
+  return left - in_whole_frames(left);
+}
 
 }  // namespace
 
@@ -20,9 +36,11 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
   cursor.set_blank(true);
   const Ticks step = to_ticks(timeline.time_of(1));
   std::size_t next = 0;
+  bool is_late = false;
   for (int place = 0; place < timeline.frames_per_block; ++place) {
     const FrameIndex number = timeline.first_frame(block) + place;
     const Ticks time = to_ticks(timeline.time_of(number));
+    const Ticks sound_ahead = stretch(cursor, step);
     const auto offset = static_cast<Ticks>(cursor.offset());
     const auto early_by = [&](const Stamp& picture) {
       return ticks_between(offset + time, picture.pts);
@@ -34,7 +52,8 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
     };
     while (next < pictures.size() && lies_between(pictures[next])) ++next;
 
-    Layout::Frame& frame = layout.frames.emplace_back(Layout::Frame{.offset = offset});
+    Layout::Frame& frame =
+        layout.frames.emplace_back(Layout::Frame{.offset = wrap(offset + sound_ahead)});
     if (next == pictures.size()) {
       layout.ran_dry = true;
       cursor.set_flawed(true);
@@ -44,18 +63,25 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
     const Ticks early = early_by(picture);
     const bool on_time = std::abs(early) < step / 2 + 2;
     if (!on_time || picture.damaged) cursor.set_flawed(true);
+    const Seconds arrived = to_seconds(picture.arrival - air_date(timeline, number));
     if (!on_time) {
-      const Seconds arrived = to_seconds(picture.arrival - air_date(timeline, number));
       if (early > 0 && seconds_of(early) <= arrived + kMostJitter) continue;
       frame.offset.reset();
       if (arrived > timeline.time_of(1)) continue;
       if (keeps_groups && picture.since_key % timeline.frames_per_block != place) continue;
       frame.offset = wrap(picture.pts - time);
       cursor.set_offset(*frame.offset);
+      cursor.clear_to_stretch();
     }
+    is_late |= arrived > kLate;
     frame.picture = next++;
     cursor.set_blank(false);
     cursor.set_last_pts(picture.pts);
+  }
+  cursor.set_late_blocks(is_late ? cursor.late_blocks() + 1 : 0);
+  if (cursor.to_stretch() == 0 && cursor.late_blocks() * timeline.block_length() > kStaysLate) {
+    // After a whole block's worth, the feed's groups fit the blocks again.
+    cursor.set_to_stretch(step * (keeps_groups ? timeline.frames_per_block : 1));
   }
   return layout;
 }

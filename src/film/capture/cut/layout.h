@@ -35,6 +35,9 @@ struct Layout {
 // bears out. Then the clock is set anew, so that the picture goes where its arrival puts it.
 // `pictures` are the ones not yet recorded, in the order of showing. With `keeps_groups`, a new
 // clock puts the feed's key frames on the blocks' first frames.
+//
+// A feed that stays late has a slow clock, and is stretched before it can run dry: see
+// journal/a-slow-feed-is-stretched.md.
 Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
                std::span<const Stamp> pictures, bool keeps_groups);
 
