@@ -32,7 +32,8 @@ def read_nodes(out: Path, figures: BySecond, events: BySecond) -> None:
         for line in map(json.loads, log.read_text().splitlines()):
             second = line["unix_s"] - origin
             figures[second].update(line["state"], buffer_s=line["buffer_s"])
-            figures[second][f"{role} repair"] += line["payload_bytes"]["repair"]
+            figures[second][f"{role} repair_mb"] += line["payload_bytes"]["repair"] / 1e6
+            figures[second][f"{role} sent_mb"] += line["bytes_sent"] / 1e6
             for name in ("cpu_s", "datagrams_sent", "feedback", "receive_overflows"):
                 figures[second][f"{role} {name}"] += line[name]
             events[second].update({f"{role[0]}.{name}": n for name, n in line["events"].items()})
