@@ -147,6 +147,12 @@ TEST_P(NodeDiesInAStorm, AndPicturesGoBeforeTheControlsThatWereWaiting) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, NodeDiesInAStorm, testing::Range(1, 12));
 
+TEST(FullServers, ExpectedToFailGiveEveryGuestItsLeadBackWhenANodeDiesInAStorm) {
+  const Verdict verdict = verdict_of_a_death_in_a_storm(101);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(verdict.passed()) << verdict.to_string(),
+                          "BROKEN: isolation");
+}
+
 class NodeOfAPairDiesInAStorm : public testing::TestWithParam<int> {};
 
 TEST_P(NodeOfAPairDiesInAStorm, AndControlsHaveLeftTheServersRoomForThoseWhoLivedOnItsBuffer) {
