@@ -57,6 +57,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Nobody asks for film that is only late](nobody-asks-for-late-film.md)
 - [Failing over as a crowd](failing-over-as-a-crowd.md)
 - [Room in the buffer for a failure](room-in-the-buffer-for-a-failure.md)
+- [When the cores are full](when-the-cores-are-full.md)
 - [A simulator with processors](a-simulator-with-processors.md)
 - [Types for rates and lengths](types-for-rates-and-lengths.md)
 - [A rate for each title](a-rate-for-each-title.md)
