@@ -279,9 +279,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     gauges_.review(now, lag, links_.lateness());
     supply_.set_late(now, gauges_.pace() != Pace::kPunctual);
     sessions_.set_pace(gauges_.pace());
-    sessions_.set_shortage(gauges_.is_overloaded()            ? Shortage::kOverloaded
-                           : policy_.has_time_for_newcomers() ? Shortage::kNone
-                                                              : Shortage::kFullyBooked);
+    sessions_.set_shortage(now, gauges_.is_overloaded()            ? Shortage::kOverloaded
+                                : policy_.has_time_for_newcomers() ? Shortage::kNone
+                                                                   : Shortage::kFullyBooked);
     upstream_.review_beacons(now);
     health_.review(now, cpu_.is_late() || gauges_.pace() == Pace::kCatchingUp);
     for (const auto& [server, address] : directory_.servers) {

@@ -83,14 +83,14 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
   }
 
   const bool homecoming = proven && want.homecoming();
-  if (busy && (!known || homecoming)) {
+  if (known ? busy && homecoming : busy || waiting_room_.holds_back(now)) {
     ++counters_["refused_when_busy"];
     if (known || !waiting_room_.holds(screen, title.id)) return refuse(wire::NO_ROOM, kBusy);
     Refusal refusal{wire::NO_ROOM, kBusy, waiting_room_.add(now, screen, title.id)};
     refused_[screen] = {want.session(), refusal, now + kRefusalStands};
     return refusal;
   }
-  waiting_room_.remove(screen);
+  waiting_room_.let_in(screen);
   if (!known) return Accept{Standing::kNewcomer, Stage::kApplying, grant};
   if (homecoming) return Accept{Standing::kHomecoming, Stage::kReturning, grant};
   // What the servers know of the session that this one takes over holds good, and the box must not

@@ -79,6 +79,7 @@ class AdmissionControl {
 
   void remember(Time now, const Session& session, Ending ending);
   void tidy(Time now);
+  WaitingRoom& waiting_room() { return waiting_room_; }
 
  private:
   // A screen's last session here, remembered for a while.

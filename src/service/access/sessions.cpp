@@ -103,6 +103,11 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
   }
 }
 
+void Sessions::set_shortage(Time now, Shortage shortage) {
+  shortage_ = shortage;
+  if (shortage != Shortage::kNone) admission_.waiting_room().note_shortage(now, size());
+}
+
 // One that has been round them all is judged here, so a title that no node reaches is refused.
 bool Sessions::should_try_peer(Time now, const wire::Want& newcomer) const {
   return !newcomer.sent_round() && !cut_off_ && standbys_.hub().nodes_size() > 1 &&

@@ -57,7 +57,7 @@ class Sessions {
   // It takes no newcomer until it has caught up with the viewers that it has.
   bool busy() const { return pace_ == Pace::kBusy; }
   // It takes no newcomer, but boxes may still come home.
-  void set_shortage(Shortage shortage) { shortage_ = shortage; }
+  void set_shortage(Time now, Shortage shortage);
 
   SessionTable& table() { return table_; }
   const SessionTable& table() const { return table_; }

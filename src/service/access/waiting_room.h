@@ -27,7 +27,26 @@ class WaitingRoom {
     return wait;
   }
 
-  void remove(ScreenId screen) { waiting_.erase(screen); }
+  void let_in(ScreenId screen) {
+    waiting_.erase(screen);
+    ++let_in_;
+  }
+
+  // At each beat in which the node is short of time.
+  void note_shortage(Time now, std::size_t viewers) {
+    short_at_ = now;
+    viewers_ = viewers;
+    let_in_ = 0;
+  }
+
+  // A crowd would fill any lull, and whoever is let in stays. So a crowd is let in only once the
+  // node has had time to spare for a while, and then slowly at first.
+  bool holds_back(Time now) const {
+    if (waiting_.size() < kFew) return false;
+    const double calm = to_seconds(now - short_at_ - kLull) / to_seconds(kAudienceDoublesIn);
+    return calm <= 0 || static_cast<double>(let_in_) >
+                            calm * calm * static_cast<double>(std::max(viewers_, kFew));
+  }
 
   void tidy(Time now) {
     absl::erase_if(waiting_, [now](const auto& entry) { return now >= entry.second.gives_up_at; });
@@ -36,6 +55,8 @@ class WaitingRoom {
  private:
   static constexpr Backoff kRetry{std::chrono::seconds(5), std::chrono::seconds(60)};
   static constexpr std::size_t kFew = 250;  // so about fifty try in a second
+  static constexpr Duration kLull = std::chrono::seconds(2);
+  static constexpr Duration kAudienceDoublesIn = std::chrono::seconds(50);
 
   struct Entry {
     TitleId title{};
@@ -44,6 +65,9 @@ class WaitingRoom {
 
   absl::flat_hash_map<ScreenId, Entry> waiting_;
   Random jitter_{0};
+  Time short_at_;
+  std::size_t viewers_ = 0;  // that the node had then
+  std::size_t let_in_ = 0;   // since then
 };
 
 }  // namespace kvod::access
