@@ -115,10 +115,11 @@ void Port::State::offer(Time now, const ParcelRef& parcel, std::optional<Address
 }
 
 // Bringing thousands of boxes into the cache for every beacon was a third of their cost.
-void Port::State::offer_repeat(Time now, const ParcelRef& beacon, Address group) {
+void Port::State::offer_repeat(Time now, const ParcelRef& repeat, const ParcelRef& beacon,
+                               Address group) {
   const bool may_wait = among_many && now >= prompt_until && repeats_.size() < kMostRepeats;
-  if (!may_wait) return offer(now, beacon, group);
-  const Time entered = std::min(beacon->arrived().value_or(now), now);
+  if (!may_wait) return offer(now, repeat, group);
+  const Time entered = std::min(repeat->arrived().value_or(now), now);
   repeats_.push_back({entered, beacon, group});
   // No box minds a shorter silence.
   constexpr Duration kSilence = std::chrono::milliseconds(160);

@@ -152,14 +152,16 @@ void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcel
   for (const ParcelRef& parcel : parcels) {
     const ByteView first = parcel->datagram(0);
     const bool beacon = parcel->count() == 1 && wire::kind_of(first) == wire::Kind::kBeacon;
-    const bool repeat = beacon && std::ranges::equal(first, group.last_beacon);
-    if (beacon) group.last_beacon.assign(first.begin(), first.end());
+    const bool repeat = beacon && group.last_beacon &&
+                        group.last_beacon->from() == parcel->from() &&
+                        std::ranges::equal(first, group.last_beacon->datagram(0));
+    if (beacon && !repeat) group.last_beacon = parcel;
     const bool shared = !group.sharers.empty() && wire::kind_of(first) == wire::Kind::kMedia;
     if (shared) group.sharers.front()->offer(now, parcel, group.address);
     if (shared && group.sharers.size() == group.members.size()) continue;
     for (Port::State* port : group.members) {
       if (shared && port->shares_film) continue;
-      repeat ? port->offer_repeat(now, parcel, group.address)
+      repeat ? port->offer_repeat(now, parcel, group.last_beacon, group.address)
              : port->offer(now, parcel, group.address);
     }
   }

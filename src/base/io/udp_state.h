@@ -59,7 +59,7 @@ class Udp::State {
     absl::flat_hash_set<Port::State*> members;
     std::vector<Port::State*> sharers;  // the members that share their film, oldest first
     Address address;
-    Bytes last_beacon;
+    ParcelRef last_beacon;  // it stands for its repeats, and so stays in the cache
   };
 
   std::optional<relay::Detour> route(SendSockets& sockets, Address to);
@@ -84,7 +84,7 @@ class Port::State {
 
   void offer(Time now, const ParcelRef& parcel, std::optional<Address> group = {});
   void offer(Time now, const Haul& haul, std::optional<Address> group = {});
-  void offer_repeat(Time now, const ParcelRef& beacon, Address group);
+  void offer_repeat(Time now, const ParcelRef& repeat, const ParcelRef& beacon, Address group);
   void deliver_due(Time now) { arriving_.release_due(now); }
   void refresh();
 

@@ -32,8 +32,7 @@ ClientBuffer::Slot* ClientBuffer::reserve(Piece piece, const Outlook& outlook) {
   if (far && !within_reach(piece.index, outlook.playhead)) return nullptr;
   slots_.insert(place(), {.piece = piece, .prefetched = far ? ++prefetched_ : 0});
   while (held() > budget_) {
-    const auto worst =
-        std::ranges::max_element(slots_, {}, [&](const Slot& slot) { return rank(slot, outlook); });
+    const auto worst = least_useful(outlook);
     const auto [track, block] = worst->piece;
     if (track == wire::Track::kPlay && block >= kept_.from && block < kept_.until) {
       kept_.from = block + 1;
@@ -42,6 +41,16 @@ ClientBuffer::Slot* ClientBuffer::reserve(Piece piece, const Outlook& outlook) {
   }
   peak_ = std::max(peak_, held());
   return reserved(piece) ? &*place() : nullptr;
+}
+
+// With nothing beyond the window, the film furthest behind ranks highest.
+ClientBuffer::Slots::const_iterator ClientBuffer::least_useful(const Outlook& outlook) const {
+  const Piece last = slots_.back().piece;
+  const bool plays_steadily = !outlook.target && last.track == wire::Track::kPlay &&
+                              within_window(last.index, outlook.playhead);
+  if (plays_steadily && slots_.front().piece.index < outlook.playhead) return slots_.begin();
+  return std::ranges::max_element(slots_, {},
+                                  [&](const Slot& slot) { return rank(slot, outlook); });
 }
 
 // The highest goes first.
@@ -112,7 +121,7 @@ void ClientBuffer::keep_ahead_of(BlockIndex from) {
 }
 
 // Film is mostly one unbroken run with no pictures, so two guesses spare a search's cache misses.
-std::vector<ClientBuffer::Slot>::const_iterator ClientBuffer::lower_bound(Piece piece) const {
+ClientBuffer::Slots::const_iterator ClientBuffer::lower_bound(Piece piece) const {
   if (slots_.empty() || slots_.back().piece < piece) return slots_.end();
   const std::int64_t back = std::int64_t{slots_.back().piece.index} - piece.index;
   if (back >= 0 && back < std::ssize(slots_) && slots_.end()[-1 - back].piece == piece) {

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/devector.hpp>
 #include <memory>
 #include <optional>
-#include <vector>
+#include <span>
 
 #include "base/core/title.h"
 #include "protocol/wire/packet.h"
@@ -72,12 +73,17 @@ class ClientBuffer {
 
   // The slots that steady play uses.
   std::span<const Slot> newest() const {
-    return std::span(slots_).last(std::min<std::size_t>(slots_.size(), lead_));
+    return std::span(slots_.data(), slots_.size())
+        .last(std::min<std::size_t>(slots_.size(), lead_));
   }
   Seconds peak() const { return peak_; }
 
  private:
-  std::vector<Slot>::const_iterator lower_bound(Piece piece) const;
+  // Steady play adds at one end and drops at the other, which must not touch the slots between.
+  using Slots = boost::container::devector<Slot>;
+
+  Slots::const_iterator lower_bound(Piece piece) const;
+  Slots::const_iterator least_useful(const Outlook& outlook) const;
   std::ptrdiff_t pictures() const { return slots_.end() - lower_bound({wire::Track::kScan, 0}); }
   Seconds held() const;
   bool within_reach(BlockIndex block, BlockIndex from) const;
@@ -90,7 +96,7 @@ class ClientBuffer {
   BlockIndex lead_;  // the room that play needs
   Run kept_;
   std::uint32_t prefetched_ = 0;
-  std::vector<Slot> slots_;  // in order of piece
+  Slots slots_;  // in order of piece
   Seconds peak_ = 0;
 };
 
