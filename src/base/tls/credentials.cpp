@@ -124,10 +124,13 @@ void use_credentials(SSL_CTX* context, const Credentials& credentials) {
     if (std::exchange(first, false)) {
       check(SSL_CTX_use_certificate(context, next.get()));
     } else {
-      check(static_cast<int>(SSL_CTX_add1_chain_cert(context, next.get())));
       check(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), next.get()));
+      // A peer trusts only the roots that it has itself, and parsing one is dear.
+      if (X509_self_signed(next.get(), 0) == 1) continue;
+      check(static_cast<int>(SSL_CTX_add1_chain_cert(context, next.get())));
     }
   }
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   const auto key = owned(
       PEM_read_bio_PrivateKey(reader_of(credentials.key_pem).get(), nullptr, nullptr, nullptr),
       EVP_PKEY_free);

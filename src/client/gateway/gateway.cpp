@@ -53,7 +53,7 @@ std::size_t most_cache_bytes() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_S
 
 // The encoders are left out: their work waits its turn, and no moving picture waits for it.
 Pressure::Demand read_demand(const std::string& link, const Workers& encoders) {
-  Pressure::Demand demand = os::read_thread_times();
+  Pressure::Demand demand = os::ThreadClocks().read(io::Loop::now());
   for (const pid_t id : encoders.thread_ids()) demand.erase(std::to_string(id));
   demand[Pressure::kLink] = Pressure::read_link(link);
   return demand;

@@ -53,7 +53,7 @@ TEST(Pressure, ALinkIsBusyForAsLongAsItsBytesTake) {
   std::filesystem::remove_all(link);
 }
 
-TEST(Pressure, ReadsThisProcess) { EXPECT_FALSE(os::read_thread_times().empty()); }
+TEST(Pressure, ReadsThisProcess) { EXPECT_FALSE(os::ThreadClocks().read({}).empty()); }
 
 }  // namespace
 }  // namespace kvod::gateway

@@ -107,6 +107,7 @@ class TestBench final : public daemon::Harness {
 
  private:
   void follow_deaf_file() {
+    if (!exists(deaf_file_)) return link_.be_deaf_to({});
     absl::flat_hash_set<std::uint32_t> ips;
     std::ifstream file(deaf_file_);
     for (std::string word; file >> word;) {

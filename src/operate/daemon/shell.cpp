@@ -126,8 +126,9 @@ void Shell::run(Service& service) {
     tick.set(now + kTick);
   });
   tick.set(started_);
+  os::ThreadClocks clocks;
   io::Timer weigh(loop_, [&](Time now) {
-    service.note_strain(now, strain_.read(now, os::read_thread_times()));
+    service.note_strain(now, strain_.read(now, clocks.read(now)));
     weigh.set(now + kWeighEvery);
   });
   if (node.name.role == Role::kAccess) weigh.set(started_);
