@@ -37,6 +37,7 @@ void BlockSet::insert(BlockRange range) {
 }
 
 void BlockSet::insert(const BlockSet& other) {
+  if (empty()) return runs_.assign(other.begin(), other.end());
   for (const BlockRange run : other) insert(run);
 }
 
@@ -71,7 +72,10 @@ void BlockSet::append(const BlockSet& set, BlockRange range) {
   if (range.empty()) return;
   for (auto run = set.first_ending_after(range.from); run != set.end() && run->from < range.until;
        ++run) {
-    runs_.push_back(*run & range);
+    // Cut in place: to copy a run that has just been written in halves stalls the processor.
+    BlockRange& common = runs_.emplace_back(*run);
+    if (run->from < range.from) common.from = range.from;
+    if (run->until > range.until) common.until = range.until;
   }
 }
 

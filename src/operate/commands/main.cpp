@@ -8,7 +8,7 @@
 
 // Read by jemalloc. With an arena each, every thread would keep its own peak.
 extern "C" const char* malloc_conf;
-const char* malloc_conf = "narenas:1";
+const char* malloc_conf = "narenas:1,metadata_thp:auto";
 
 namespace {
 

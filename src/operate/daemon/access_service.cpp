@@ -24,6 +24,8 @@ namespace kvod::daemon {
 namespace {
 
 constexpr std::size_t kTopTitles = 10;
+// A smaller node would gain nothing for the memory that huge pages keep.
+constexpr std::size_t kSessionsWorthHugePages = 300;
 
 std::vector<ServiceGroup> service_groups_of(const Shell& shell) {
   std::vector<ServiceGroup> groups = shell.cluster.service_groups;
@@ -157,6 +159,7 @@ class AccessService final : public Service {
   void note_strain(Time now, double share) override {
     node_.note_strain(now, share);
     findings_.keep(now, node_.findings());
+    if (status_.sessions >= kSessionsWorthHugePages) io::use_huge_pages_for_heap();
   }
   Seconds buffered() const override { return to_stream_seconds(node_.buffered()); }
   std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
