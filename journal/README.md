@@ -54,6 +54,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A late node does less](a-late-node-does-less.md)
 - [One late node among punctual ones](one-late-node-among-punctual-ones.md)
 - [Friday's slowest save](friday-the-last-miss.md)
+- [A crowd at the door](a-crowd-at-the-door.md)
 - [Nobody asks for film that is only late](nobody-asks-for-late-film.md)
 - [Failing over as a crowd](failing-over-as-a-crowd.md)
 - [Room in the buffer for a failure](room-in-the-buffer-for-a-failure.md)
