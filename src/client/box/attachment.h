@@ -22,8 +22,9 @@ class Attachment {
   void ask_now() { copies_owed_ = 2; }
   // A box that is not pressed for film gives the node longer to answer.
   void set_pressed(bool pressed) { pressed_ = pressed; }
-  // If it hears no beacon, it asks often, to see whether the node flaps.
+  // If it hears no beacon, it asks often, to see whether the node flaps. That is for a trial only.
   void poll_for_want_of_beacons() { polls_ = true; }
+  void stop_polling() { polls_ = false; }
   // All the boxes of a failed node ask at once, and their repeats would bury the node that adopts
   // them. Its film comes whether or not the box has heard of the grant.
   void ask_as_one_of_a_crowd();

@@ -297,6 +297,7 @@ void Roaming::conclude(Time now, Verdict verdict) {
     if (is_home(current_->node())) home_.left(now);
     if (is_home(trial.candidate->node())) home_.returned(now);
     std::swap(current_, trial.candidate);
+    current_->stop_polling();
   } else if (trial.cause == Cause::kHome) {
     home_.not_taken_back(now);
   }

@@ -258,6 +258,28 @@ TEST_F(Field, ABoxThatHearsNoMulticastSaysSoAndStays) {
   EXPECT_TRUE(home.unharmed());
 }
 
+TEST_F(Field, ABoxThatHearsNoMulticastStopsPollingOnceItIsHome) {
+  Home& home = watch(options());
+  int answers = 0;
+  home.line_loss = [&](Address, ByteView datagram) {
+    answers += wire::kind_of(datagram) == wire::Kind::kSession ? 1 : 0;
+    return wire::kind_of(datagram) == wire::Kind::kBeacon;
+  };
+  const auto answers_in = [&](Duration time) {
+    answers = 0;
+    run(time);
+    return answers;
+  };
+  run(5s);
+  const int usual = answers_in(20s);
+  nodes[0].stopped = true;
+  run(3s);
+  nodes[0].stopped = false;
+  run(20s);
+  ASSERT_EQ(home.moves(), 2);
+  EXPECT_LE(answers_in(20s), 2 * usual);
+}
+
 TEST_F(Field, ABoxThatHearsNoMulticastDoesNotGoHomeToANodeThatFlaps) {
   for (FrameIndex count = 0; count < 6; ++count) {
     Home& home = watch(options(), 1000 * count);
