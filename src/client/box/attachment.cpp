@@ -150,7 +150,6 @@ void Attachment::heard_talking(Time now) {
   heard(now);
   talks_since_ = std::min(talks_since_, now);
   if (now < talks_since_ + (busy_ ? kNoBeaconWhenBusy : kNoBeacon)) return;
-  peers_busy_ = false;  // no beacon will say when that is over
   if (hears_multicast()) copies_owed_ = 2;
   beacons_owed_ = kBeaconsToTrust;
 }
@@ -190,6 +189,10 @@ void Attachment::receive(Time now, const wire::Status& status) {
   slow_ = status.slow();
   out_of_touch_ = status.out_of_touch();
   frames_ = status.frames();
+  if (!hears_multicast()) {
+    busy_ = status.busy();
+    peers_busy_ = status.peers_busy();
+  }
   // The latest word counts, not the highest: a node that has restarted counts from nothing.
   granted_ = status.granted();
   follow(status);

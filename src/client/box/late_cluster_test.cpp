@@ -162,6 +162,22 @@ TEST_F(LateCluster, OnlyANodeThatIsShortOfTimeDropsStaleRequests) {
   EXPECT_GT(in_all("requests_stale"), 0);
 }
 
+TEST_F(LateCluster, ABoxThatHearsNoMulticastBacksOffFromABusyNodeToo) {
+  seat(0, 40);
+  homes[1].line_loss = [](Address, ByteView datagram) {
+    return wire::kind_of(datagram) == wire::Kind::kBeacon;
+  };
+  run(10s);
+  strain(1, 4s);
+  std::array<int, 2> sent{};
+  for (const std::size_t box : {0, 1}) homes[box].rewrite = [&sent, box](Bytes&) { ++sent[box]; };
+  nodes[0].reads_late = 300ms;
+  strain(1, 4s);
+  EXPECT_GT(in_all("requests_stale"), 0);
+  EXPECT_LE(sent[1], 2 * sent[0]);
+  EXPECT_EQ(homes[1].moves(), 0);
+}
+
 TEST_F(LateCluster, MulticastIsTakenForLostOnlyByANodeThatHasCaughtUp) {
   seat(0, 1);
   nodes[0].groups.clear();

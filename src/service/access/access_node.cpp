@@ -293,6 +293,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     }
     sessions_.set_cut_off(links_.count_up() == 0);
     const Beacon::ShortOfTime who = short_of_time(now);
+    sessions_.set_peers_busy(who == Beacon::ShortOfTime::kItsPeersToo);
     straggler_.review(now, std::max(links_.lateness(), upstream_.backlog(now)),
                       who == Beacon::ShortOfTime::kThisNode && !links_.most_peers_are_late());
     if (beacon_.serving() && straggler_.stands_aside(now)) ++counters_["stood_aside"];

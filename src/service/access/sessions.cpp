@@ -472,6 +472,8 @@ void Sessions::send_status(Time now, Session& session) {
                           (status.granted() < session.command && waits_in_vain(session)));
   status.set_wants_heard(session.wants_heard);
   status.set_out_of_touch(store_.stop_list().stale);
+  status.set_busy(pace_ != Pace::kPunctual);
+  status.set_peers_busy(peers_busy_);
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
   const bool owed = admitted && (session.lacks_credentials || !session.shows_grant);

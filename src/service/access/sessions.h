@@ -54,6 +54,7 @@ class Sessions {
   Time deadline() const { return agenda_.next(); }
 
   void set_pace(Pace pace) { pace_ = pace; }
+  void set_peers_busy(bool peers_busy) { peers_busy_ = peers_busy; }
   // It takes no newcomer until it has caught up with the viewers that it has.
   bool busy() const { return pace_ == Pace::kBusy; }
   // It takes no newcomer, but boxes may still come home.
@@ -116,6 +117,7 @@ class Sessions {
   RefusalLog refusals_;
   std::map<const ServiceGroup*, Quality> quality_;
   Pace pace_ = Pace::kPunctual;
+  bool peers_busy_ = false;
   Shortage shortage_ = Shortage::kNone;
   bool cut_off_ = false;
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
