@@ -13,6 +13,10 @@ constexpr Seconds kPauseAhead = 10;
 constexpr Seconds kPlayAhead = 5;
 constexpr Seconds kMostHeld = 60;
 
+// Shaka Player holds 10 s. Each jump costs the cluster a start, and gains about 2 s.
+constexpr Seconds kMostGained = 16;
+constexpr Seconds kLeastGain = 1;
+
 }  // namespace
 
 Steering::Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cache)
@@ -62,6 +66,7 @@ void Steering::jump(BlockIndex block) {
   block = std::min(block, timeline_.block_from(furthest_));
   went_back_ = block < timeline_.block_of(clock_);
   clock_ = timeline_.first_frame(block);
+  gained_ = 0;
   jumping_ = true;
   paused_ = false;
   passed_over_at_.reset();
@@ -92,6 +97,17 @@ void Steering::bring(Time now, BlockIndex block, Seconds reach) {
   } else {
     set_paused(false);
   }
+}
+
+// A box that jumps to a lost block knows it for a gap only by the film that follows.
+void Steering::hurry(BlockIndex block) {
+  const Seconds gain = timeline_.start_of(block) - clock();
+  const Seconds in_all = gained_ + gain;
+  const bool is_next = received_.contains(block - 1);
+  const bool is_near_end = timeline_.start_of(block) + kFirstBurst > timeline_.length();
+  if (jumping_ || !is_next || is_near_end || gain < kLeastGain || in_all > kMostGained) return;
+  jump(block);
+  gained_ = in_all;
 }
 
 bool Steering::is_gap(Time now, BlockIndex block) const {

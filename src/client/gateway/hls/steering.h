@@ -31,6 +31,9 @@ class Steering {
   void jump_no_further_than(Seconds position) { furthest_ = position; }
   // Sees to it that the block comes within `reach` seconds of play.
   void bring(Time now, BlockIndex block, Seconds reach);
+  // Jumps to the block if that is the next to come, so that it comes at once. After each other jump
+  // it gains only a player's usual buffer that way.
+  void hurry(BlockIndex block);
   // Whether the box has come to the block, and for 2 s has had only the film after it.
   bool is_gap(Time now, BlockIndex block) const;
   // With nothing to bring: plays on unless the box is far past what the player has asked for.
@@ -55,6 +58,7 @@ class Steering {
 
   FrameIndex clock_;  // where the box is, or is about to be
   Seconds furthest_ = std::numeric_limits<Seconds>::infinity();
+  Seconds gained_ = 0;  // by hurrying, since the last other jump
   bool jumping_ = false;
   bool went_back_ = false;  // so later film may only have been on its way
   bool paused_ = false;

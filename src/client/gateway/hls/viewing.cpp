@@ -455,7 +455,10 @@ void Viewing::steer(Time now) {
   // A scan has many requests open, and cannot wait for the box to play from one to the next.
   const Seconds reach =
       scanned_from_ ? kCloseEnough : kMostAhead + (kMostInFlight + 2) * segments_->usual_length();
-  steering_->bring(now, first_missing(resource).value_or(blocks_of(resource).first), reach);
+  const BlockIndex block = first_missing(resource).value_or(blocks_of(resource).first);
+  // A player that chooses among variants takes any wait for a slow line, until its buffer is full.
+  if (!variants_.empty() && resource.kind == Kind::kSegment) steering_->hurry(block);
+  steering_->bring(now, block, reach);
 }
 
 }  // namespace kvod::gateway::hls

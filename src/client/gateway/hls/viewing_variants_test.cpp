@@ -37,15 +37,30 @@ TEST_F(HlsVariants, EachHasItsOwnPlaylistAndPeak) {
   }
 }
 
-TEST_F(HlsVariants, ASwitchCostsOneJumpAndIsNoKeyOfTheViewers) {
+TEST_F(HlsVariants, ASwitchIsNoKeyOfTheViewers) {
   take(0, 0, 10);
   take(2, 10, 20);
   take(1, 19, 21);
   take(0, 21, 30);
   EXPECT_EQ(switches, 3);
-  EXPECT_EQ(jumps, 3);
   EXPECT_FALSE(attended);
   EXPECT_FALSE(closed);
+}
+
+TEST_F(HlsVariants, APlayerFillsASmallBufferAtOnceAndThenNeverWaits) {
+  take(2, 0, 12);
+  EXPECT_LE(now - Time(), 5s);
+  patience = 0s;
+  for (SegmentIndex next = 12; next < 60; ++next) {
+    run(1s);
+    take(2, next, next + 1);
+  }
+}
+
+TEST_F(HlsVariants, AGreedyPlayerGainsLittleAndCostsFewJumps) {
+  take(2, 0, 200);
+  EXPECT_GE(now - Time(), 180s);
+  EXPECT_LE(jumps, 12);
 }
 
 TEST_F(HlsVariants, APlayerThatProbesThemAllDoesNotSeek) {
