@@ -11,10 +11,10 @@ inline constexpr SegmentIndex kMostInFlight = 2;  // beside the one that a playe
 // How far a player has asked in each of its playlists.
 class Cursors {
  public:
-  // Of a request for pictures. A player that goes on in another variant does not seek, and nor does
-  // one that reads several side by side.
-  bool is_seek(const Resource& segment) const;
-  void note(Time now, const Resource& segment);
+  enum class Step : std::uint8_t { kGoesOn, kSeeks };
+
+  // `shown` is the earliest segment that the player's picture may be in.
+  Step note(Time now, const Resource& segment, SegmentIndex shown);
 
   // The earliest and the furthest segment that comes next in a playlist which it still reads.
   std::optional<std::pair<SegmentIndex, SegmentIndex>> span() const;
@@ -25,10 +25,11 @@ class Cursors {
     Time asked_at;
   };
 
+  bool is_seek(const Resource& segment, SegmentIndex shown) const;
   bool is_in_use(const Cursor& cursor) const;
 
   std::map<std::pair<Rendition, VariantIndex>, Cursor> cursors_;
-  std::optional<SegmentIndex> next_picture_;  // in whichever variant
+  std::optional<Resource> last_picture_;  // in whichever variant
   Time asked_at_;
 };
 

@@ -318,7 +318,7 @@ void Viewing::note(Time now, const Request& request) {
   if (resource.rendition == kKeyFrames) {
     scanned_from_ = std::max(scanned_from_.value_or(0), steering_->clock());
   }
-  if (resource.rendition == kMainRendition && cursors_.is_seek(resource)) {
+  if (cursors_.note(now, resource, segments_->at(tracker_->picture())) == Cursors::Step::kSeeks) {
     tracker_->jumped(now, request);
     gaps_.clear();
     if (std::abs(segments_->start_of(resource.segment) - steering_->clock()) > kCloseEnough) {
@@ -330,7 +330,6 @@ void Viewing::note(Time now, const Request& request) {
     tracker_->asked(now, request, first_unanswered(resource.segment));
   }
   if (resource.is_of_pictures()) wanted_ = resource.variant;
-  cursors_.note(now, resource);
 }
 
 // A player may ask for a segment of pictures while those just before it are still to come.

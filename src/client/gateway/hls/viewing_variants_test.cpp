@@ -63,6 +63,15 @@ TEST_F(HlsVariants, AGreedyPlayerGainsLittleAndCostsFewJumps) {
   EXPECT_LE(jumps, 12);
 }
 
+TEST_F(HlsVariants, FetchingItsBufferAgainIsNoSeekButGoingBehindItsPictureIs) {
+  take(2, 0, 30);
+  says(20);
+  take(0, 21, 32);
+  EXPECT_FALSE(attended);
+  take(1, 10, 11);
+  EXPECT_TRUE(attended);
+}
+
 TEST_F(HlsVariants, APlayerThatProbesThemAllDoesNotSeek) {
   for (const VariantIndex variant : {0, 1, 2}) take(variant, 0, 2);
   take(0, 2, 8);
