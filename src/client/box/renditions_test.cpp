@@ -39,10 +39,10 @@ class Renditions : public Household {
     run(length);
   }
 
-  static void expect_every_frame(const Home& home) {
+  static void expect_every_frame(const Home& home, FrameIndex due = 0) {
     EXPECT_TRUE(plays(home));
     EXPECT_EQ(home.box.counters().malformed, 0);
-    for (FrameIndex due = 0; const auto& [time, frame] : home.frames) ASSERT_EQ(frame, due++);
+    for (const auto& [time, frame] : home.frames) ASSERT_EQ(frame, due++);
   }
 };
 
@@ -96,6 +96,22 @@ TEST_F(Renditions, AViewerSwitchesWhereNoNewcomerIsAdmitted) {
   switch_and_play(home, kFilm, 5s);
   EXPECT_EQ(home.box.title()->id, kFilm);
   expect_every_frame(home);
+}
+
+TEST_F(Renditions, ViewersWhoStepDownKeepTheRoomToStepUp) {
+  constexpr int kApps = 10;
+  constexpr FrameIndex kApart = 3000;
+  add_node("small", 16);
+  run(1s);
+  const auto add_viewer = [this]() -> Home& {
+    Home& home = watch(options(3), kApart * std::ssize(homes));
+    run(4s);
+    return home;
+  };
+  while (homes.size() < kApps) switch_and_play(add_viewer(), kLeast);
+  while (!add_viewer().refusal) ASSERT_LT(homes.size(), 25);
+  for (int app = 0; app < kApps; ++app) switch_and_play(homes[app], kFilm);
+  for (int app = 0; app < kApps; ++app) expect_every_frame(homes[app], kApart * app);
 }
 
 TEST_F(Renditions, TheGrantOfOneAssetReopensAnother) {

@@ -70,6 +70,7 @@ struct Session : transport::Appointment {
   auth::Caller caller;
   TitleId title{};
   Rate rate = kOneStream;  // of the title
+  Rate headroom;           // as in sharing::Box
   Cadence cadence;
   bool is_live = false;  // its title is a live edition, whose length may change
   BoxTraits traits;

@@ -75,6 +75,12 @@ bool SessionStreams::places_picture(Time now, const Session& session,
   return fed && std::abs(session.cadence.time_of(current.frame()) - fed->position) < kMostStalled;
 }
 
+Rate SessionStreams::room_of(Time now, const Session& session) const {
+  const auto view = policy_.view(session.viewer, now);
+  const auto riders = static_cast<double>(1 + (view ? view->fellow_riders : 0));
+  return session.rate / riders + session.headroom;
+}
+
 void SessionStreams::share_line(Time now, const Session& session) {
   sender_.receiver(raw(session.viewer)).share_line(now);
 }
@@ -113,7 +119,8 @@ sharing::Box SessionStreams::box_of(const Session& session) const {
           .home = session.traits.home,
           .repair_share = losses_of(session).repair_share(),
           .prefetches = session.traits.prefetches,
-          .service_group = session.service_group};
+          .service_group = session.service_group,
+          .headroom = session.headroom};
 }
 
 }  // namespace kvod::access

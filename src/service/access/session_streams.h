@@ -22,6 +22,8 @@ class SessionStreams {
   void control(Time now, const Session& session, const wire::Want& want);
   // Passes on what the box is like, which groups it has joined, and where its picture is.
   void follow(Time now, const Session& session, const wire::Want& want);
+  // The session's part of the stream that it rides, and its headroom.
+  Rate room_of(Time now, const Session& session) const;
   // Another node may be feeding the box until it hears of this one's first grant.
   void share_line(Time now, const Session& session);
   void remove(Time now, const Session& session, bool may_return);

@@ -327,6 +327,8 @@ void Sessions::change_asset(Time now, Session& session, const wire::Want& want) 
   session.controls.spend(now, 1);
   ++counters_["rendition_switches"];
   const transport::LossRecord losses = streams_.losses_of(session);
+  // Newcomers must not get the room that a step back up will need.
+  session.headroom = std::max(Rate{}, streams_.room_of(now, session) - asset->rate);
   streams_.remove(now, session, false);
   table_.change_title(session, asset->id);
   session.rate = asset->rate;

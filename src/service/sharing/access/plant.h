@@ -33,7 +33,8 @@ class Plant {
 
   // What the viewer's box may ask for by name.
   static Rate asks_of(const Viewer& viewer, Mode mode) {
-    return (viewer.box.repair_share + (mode == Mode::kScan ? 1 : 0)) * viewer.film->rate;
+    return viewer.box.headroom +
+           (viewer.box.repair_share + (mode == Mode::kScan ? 1 : 0)) * viewer.film->rate;
   }
   Streams& transport() { return transport_; }
 
