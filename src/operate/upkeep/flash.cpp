@@ -75,19 +75,28 @@ Json flash_titles(const cluster::Cluster& cluster) {
                           flash::stored_bytes_per_s(bytes_per_s(cluster.budgets.bitrate_kbps))),
       directory);
   const std::set<flash::TrackId> due(best.begin(), best.end());
+  // A node has a title once it has its renditions too.
+  const auto holders_of = [&](const Title& title, Track track) {
+    std::vector<std::string> whole = holders[flash::file_name({title.id, track})];
+    for (const Variant& variant : title.variants) {
+      const std::vector<std::string>& own = holders[flash::file_name({variant.id, track})];
+      std::erase_if(whole, [&](const auto& node) { return std::ranges::count(own, node) == 0; });
+    }
+    return whole;
+  };
   Json titles = Json::array();
   for (const flash::TrackId id : ranking) {
     const Title& title = *directory.find(id.title);
     if (title.is_rendition()) continue;
     const bool pinned = popularity->pinned.contains(title.viewings_id());
-    const std::vector<std::string>& on = holders[file_name(id)];
+    const std::vector<std::string> on = holders_of(title, Track::kPlay);
     if (id.track != Track::kPlay || (on.empty() && !pinned && !due.contains(id))) continue;
     const auto counts = popularity->tracks.find({title.viewings_id(), Track::kPlay});
     titles.push_back({{"name", title.name},
                       {"pinned", pinned},
                       {"viewings", counts == popularity->tracks.end() ? 0 : counts->second.lasting},
                       {"nodes", on},
-                      {"scan_track_nodes", holders[flash::file_name({id.title, Track::kScan})]}});
+                      {"scan_track_nodes", holders_of(title, Track::kScan)}});
   }
   return {{"titles", titles}, {"nodes_with_flash", nodes.size()}, {"unanswered", unanswered}};
 }
