@@ -1,10 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/container/devector.hpp>
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/core/title.h"
 #include "protocol/wire/packet.h"
@@ -73,14 +73,13 @@ class ClientBuffer {
 
   // The slots that steady play uses.
   std::span<const Slot> newest() const {
-    return std::span(slots_.data(), slots_.size())
-        .last(std::min<std::size_t>(slots_.size(), lead_));
+    return std::span(slots_).last(std::min<std::size_t>(slots_.size(), lead_));
   }
   Seconds peak() const { return peak_; }
 
  private:
-  // Steady play adds at one end and drops at the other, which must not touch the slots between.
-  using Slots = boost::container::devector<Slot>;
+  // Not Boost 1.81's devector, which aborts at an insertion before its only element.
+  using Slots = std::vector<Slot>;
 
   Slots::const_iterator lower_bound(Piece piece) const;
   Slots::const_iterator least_useful(const Outlook& outlook) const;

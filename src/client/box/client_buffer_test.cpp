@@ -27,6 +27,18 @@ TEST(ClientBuffer, FilmBehindStaysUntilFilmAheadNeedsItsRoom) {
   EXPECT_EQ(buffer.runs_from(3).first.until, 13);
 }
 
+TEST(ClientBuffer, TakesItsFirstBlocksInAnyOrder) {
+  std::array order{0, 1, 2, 3};
+  do {
+    ClientBuffer buffer(kFilm, kTenBlocks);
+    for (int starts = 0; starts < 2; ++starts) {
+      for (const BlockIndex index : order) fill(buffer, index, index + 1, {0});
+      EXPECT_EQ(buffer.runs_from(0).first.until, 4);
+      buffer.clear();
+    }
+  } while (std::ranges::next_permutation(order).found);
+}
+
 TEST(ClientBuffer, RefusesFilmOutOfItsReach) {
   ClientBuffer buffer(kFilm, kTenBlocks);
   EXPECT_EQ(buffer.reserve(block(19), {20}), nullptr);
