@@ -57,11 +57,18 @@ Since each block is wrapped by itself, its continuity counters begin at 0. The g
 At the end a recorder reads the chunks back, and publishes them as ingest would. Editions already carry places and bookmarks over, and already let a viewer finish the old one.
 So flash, backups, scrubbing and old boxes need know nothing of chunks. It costs a second copy for 12 hours.
 
-## Five minutes, once
+## Five minutes, with every kind of viewer
 
-`test_capture.py` has a feed of 30 s. It was also run once for 300 s, with kept pictures and a wrap of the clock, and a fault every 20 s.
-Both recorders, both access nodes, a server and a member of the store were each killed, and later each paused for 6 s.
-The export had all 7,500 frames, in step with their sound. Four boxes, which began at 0 or at the edge or scanned to it, played to the end with no gap or wrong frame.
+`tests/long_feed.py` sends 300 s by multicast, across a wrap of the clock, to four boxes, the page and hls.js. The writing recorder, the busiest server, the busiest access node and the store's leader are each killed, and later each paused for 6 s.
+It was run on eight cores that compilers were using too.
+
+| Pictures | Result |
+|---|---|
+| Kept, first run | **Failed.** For 16 s both recorders were late, as some 40 more compilers ran. Boxes stalled, with no gap, and the one at the edge went from 4.1 s behind to 6.0 s. The check itself also forbade a scan to begin at the key frame before the picture |
+| Kept, second run | All 7,500 frames in the export, in step with their sound. No stall, gap or wrong frame. The box at the edge was 4.00 to 4.06 s behind |
+
+start-over.toml meets its targets in simulation on seeds 1 to 3. On real processes the three were run at once on eight cores, and all **missed** them. Each took only 1.7 cores on average, but
+in the storms, controls took 5 to 13 s at p99, with 69 to 135 stalls and up to 74 frames in gaps. The streams were as simulated.
 
 ## Wrong guesses
 
@@ -74,14 +81,13 @@ The export had all 7,500 frames, in step with their sound. Four boxes, which beg
 
 Not yet checked:
 
-- start-over.toml on real processes. It has been simulated and planned, and the smaller `live-edge.toml` has been run.
-- The page and hls.js through faults, or past a recording's end. A fault that is known to hit the store's leader.
+- start-over.toml on real processes, with cores of its own.
+- Why frames were once lost when the recorders were killed 6 s apart on a starved machine, with no look at `kvod status`. A second run lost none.
 - The recorder and the `Learner` under ThreadSanitizer, and a disk that really fills during a recording.
 
 Not built:
 
 - Reordering and FEC for RTP; 5.1 sound; subtitles; deinterlacing at the field rate; endless channels, for which `Extent::first` must move.
-- Following a feed whose clock drifts from the cluster's. A slow one gives a short gap whenever it has lost a second. A fast one falls behind.
 - Keeping a connection to each server. Recorders also share the film service's 16 threads with refills.
 - A way on when two of a recording's three disks are lost, or when the store is rebuilt with no backup of its order. The chunks are then never made into a film.
 - `kvod drain` and `kvod doctor` have no checks of their own for recorders.
