@@ -62,6 +62,9 @@ Shares shares_of(const NodeReport& report, double sharing, bool for_newcomer) {
     sessions += to_streams(report.away) * capacity::kSessionWork;
     pool = node.pool;
     processors *= 1 - kTimeForControls;
+  } else if (node.sessions + node.guests_work == Rate{}) {
+    // A node with nobody is likely down, and its last measure may be that of a storm.
+    processors = capacity::kAmpleProcessors;
   }
   const Rate paused_elsewhere = (1 + kLostSharing) * node.paused;
   return {.link = {node.capacity, used + pool, exposure},

@@ -67,6 +67,12 @@ TEST(Slack, OfTimeIsKeptForThePeersRealAudience) {
   EXPECT_FALSE(fits(100, 6000));
 }
 
+TEST(Slack, HoldsNoControlToTheProcessorsOfAPeerThatIsDown) {
+  const std::vector nodes{node_of(1e5, 4000, 25'000), node_of(1e5, 0, 7000)};
+  EXPECT_GT(slack_at(0, nodes, Priority::kControl).time.least(), Rate{});
+  EXPECT_LT(slack_at(0, nodes, Priority::kNewcomer).time.least(), Rate{});
+}
+
 TEST(Slack, CountsViewersWhoAreAwayOnlyAgainstNewcomers) {
   const Occupancy own = node_of(1000, 500);
   const Occupancy down = node_of(1000, 0);
