@@ -66,6 +66,7 @@ It was run on eight cores that compilers were using too.
 |---|---|
 | Kept, first run | **Failed.** For 16 s both recorders were late, as some 40 more compilers ran. Boxes stalled, with no gap, and the one at the edge went from 4.1 s behind to 6.0 s. The check itself also forbade a scan to begin at the key frame before the picture |
 | Kept, second run | All 7,500 frames in the export, in step with their sound. No stall, gap or wrong frame. The box at the edge was 4.00 to 4.06 s behind |
+| Encoded, from interlaced MPEG-2 | The same, and 4.12 s behind |
 
 start-over.toml meets its targets in simulation on seeds 1 to 3. On real processes the three were run at once on eight cores, and all **missed** them. Each took only 1.7 cores on average, but
 in the storms, controls took 5 to 13 s at p99, with 69 to 135 stalls and up to 74 frames in gaps. The streams were as simulated.
