@@ -46,7 +46,7 @@ foreach(suite IN LISTS suites)
     set(shares 1)
   elseif(name STREQUAL "run")  # each test starts ten nodes or more
     set(cores 4)
-    set(cost 500)
+    set(cost 2000)  # first, since beside other tests' ingests its nodes would refuse viewers
   elseif(name IN_LIST live)
     set(cores 2)
     set(cost 250)
