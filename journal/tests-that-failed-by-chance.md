@@ -1,7 +1,7 @@
 # Tests that failed by chance
 
-One run of `make test` in two failed, each time on another of its 716 timed tests, 20 of which ran at once on 32 cores.
-We guessed that they had been starved. Each one that we traced was a race, and a busy machine only made its window wider.
+Runs of `make test` failed now and then, each time on another of its 716 timed tests, 20 of which ran at once on 32 cores.
+We guessed that they had been starved. Each of those failures was a race, and a busy machine only made its window wider.
 
 The method was to run the tests again at seven to eleven at once on eight cores, beside compilers, and to read the logs of whatever failed.
 
@@ -54,12 +54,20 @@ A recorder checked that the store had its order, and then listed the title. A li
 repeated into the new store, which then refuses its restore. The test empties the store just as the first recorder has listed the title, when the second is often in that window.
 This was found by reading, after the wider form of the race had failed a run. The order is now a condition of the listing.
 
+## A crash that came by chance
+
+Two tests of the gateway failed minutes after a box's slots had moved from `std::vector` to Boost's `devector`, to spare some misses of the cache.
+Boost 1.81 has an assertion that an insertion before the only element can break, and we keep assertions in a release.
+So a box aborted if its second block came before its first, and took its gateway with it. The slots are in a vector again, and a unit test tries every order of the first four blocks.
+
 ## How many at once
 
-Three failures were starvation, and the product was right each time. A node that waits for a core refuses viewers, so a run of 800 had 56 refusals.
+Four failures were starvation. A node that waits for a core refuses viewers, so two runs of 800 viewers refused 56 and 128 sessions. The second began beside six other tests' ingests.
 A recorder ran 3 s late, so Shaka Player jumped. And a feed lost datagrams while a benchmark had probably used up the kernel's UDP memory, which network namespaces share.
 
 Those tests cannot be made independent of speed, so they are given room. One timed test now runs to every two cores, where five ran to every eight.
-`kvod run` claims four places, and tests with a live feed two. By the tests' own times, that takes the timed phase from 12.4 minutes to about 16.
+`kvod run` claims four places and goes first, before the many tests that ingest. Tests with a live feed claim two. By the tests' own times, that takes the timed phase from 12.4 minutes to about 16.
 
 Starting the longest tests first has nothing left to give: the run's last test ended 17 s after the one before it.
+
+On two cores, one at a time, we ran the heaviest and the newest timed tests: eleven end-to-end files, one of them in part, and 20 of the store's tests. All passed. The whole of `make test` was not run there.
