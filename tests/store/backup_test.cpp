@@ -259,7 +259,7 @@ TEST_F(Backup, TitlesAreListedRetiredAndPurged) {
       "labels": [], "retired": false, "series": "", "season": 0, "episode": 0, "rating": "",
       "summary": "", "poster": false, "subtitles": [], "licence_opens": null, "licence_closes": null,
       "codec": "h264", "width": null, "height": null, "rate_kbps": 6000, "protection": null,
-      "captions": [], "audio": [
+      "captions": [], "renditions": [], "audio": [
         {"language": "fra", "codec": "aac", "channels": 0, "described": false, "role": "main"},
         {"language": "eng", "codec": "aac", "channels": 0, "described": false, "role": "main"}]})"));
   EXPECT_THAT(kvod(store_, {"titles", "list"}), testing::ContainsRegex("2:00:00.*Amélie"));
