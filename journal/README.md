@@ -71,6 +71,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 
 - [Racing the ways to repair](racing-the-ways-to-repair.md)
 - [Repair that came twice](repair-that-came-twice.md)
+- [Why evenings fail, and the cures that were not kept](why-evenings-fail.md)
 - [How much parity a shared stream sends](how-much-parity.md)
 - [Parity with every block, against repair on request](parity-with-every-block.md)
 - [When every line loses a third](when-every-line-loses-a-third.md)

@@ -4,7 +4,8 @@
 
 **Stalls on a full access node.** In 870015, 870113, 880027 and 880062, nodes of 33 to 138 streams have admitted crowds that shared. A storm or a peer's failure fills them with leases, and they send 95 to 100% of their budgets.
 Lines lose 4 to 9%, and viewers stall. In 870113 that goes on for two minutes, with some gaps, since the peer stays down.
-We take the cause to be repair that has only its lease, and no spare. That is worst at 24 kbit/s, where one packet is a whole block: at 300 kbit/s 870015 passes on three seeds, and 870113 has one violation in two seeds, for 2,516. No cure was built. More headroom would admit fewer on every node.
+We take the cause to be repair that has only its lease, and no spare. That is worst at 24 kbit/s, where one packet is a whole block: at 300 kbit/s 870015 passes on three seeds, and 870113 has one violation in two seeds, for 2,516. More headroom would admit fewer on every node.
+On long lines there was a second cause, [which is cured](repair-that-came-twice.md). 880062 now passes, and 870015 and 870113 still fail.
 
 **Small servers.** These were traced only so far.
 
