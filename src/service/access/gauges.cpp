@@ -89,16 +89,13 @@ Findings Gauges::findings() const {
   return {link_.finding(), processors_.finding()};
 }
 
-bool Gauges::is_held_up(Time now, Duration lateness) const {
+Pace Gauges::judge_pace(Time now, Duration lateness) const {
   // After so long a hold-up, boxes have begun to ask whether the node is alive.
   constexpr Duration kNoticed = std::chrono::milliseconds(100);
-  return lateness >= kNoticed || now < catches_up_until_;
-}
-
-Pace Gauges::judge_pace(Time now, Duration lateness) const {
   if (cpu_.is_limited() || processors_.is_spent()) return Pace::kBusy;
-  const bool has_a_crowd = sessions_.size() >= transport::CpuMeter::kCrowd;
-  return has_a_crowd && is_held_up(now, lateness) ? Pace::kCatchingUp : Pace::kPunctual;
+  const bool held_up = lateness >= kNoticed || now < catches_up_until_;
+  return held_up && sessions_.size() >= transport::CpuMeter::kCrowd ? Pace::kCatchingUp
+                                                                    : Pace::kPunctual;
 }
 
 void Gauges::review(Time now, Duration lag, Duration lateness) {
@@ -127,8 +124,6 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   limits.processors = processors_.capacity();
   limits.allowance = allowance;
   limits.short_of_time = pace_ != Pace::kPunctual;
-  limits.held_up =
-      limits.short_of_time && is_held_up(now, std::max(lateness, sender_.lateness(now)));
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

@@ -40,7 +40,6 @@ class Gauges {
  private:
   void recall_findings(Time now);
   capacity::Allowance allowance(Time now) const;
-  bool is_held_up(Time now, Duration lateness) const;
   Pace judge_pace(Time now, Duration lateness) const;
 
   Config config_;
