@@ -24,7 +24,8 @@ The first version let an audience double in 25 s. At 99,000 viewers that still l
 Single viewers had gaps for 10 s on nodes that were under 100 ms late. We guessed that their new starts were waiting behind controls, but for most of that time nothing was waiting.
 [A late node does not start a stalled box afresh](nobody-asks-for-late-film.md), as the film is in its queue. A node that was only busy did the same, though by our reading that film had been lost.
 
-Now the ride goes on only at a node that has been held up for 100 ms or more. And where controls wait for processor time, such a box goes ahead of them, as a picture that stands still does.
+In d0282e1f the ride goes on only at a node that has been held up for 100 ms or more. And where controls wait for processor time, such a box goes ahead of them, as a picture that stands still does.
+That commit [was taken out again](repair-that-came-twice.md#seeds-that-turned), as a pinned simulation failed with it.
 Why the film was lost in the first place has not been traced. One viewer lost it at the same frame in two runs.
 
 ## Run

@@ -37,3 +37,6 @@ Some pinned seeds came to fail, each on a promise of time, and others came to pa
 
 `wiped-lone-server` failed on 3 of its first 40 seeds, and now on 4, and on 3 of the next 60.
 Overload 24 had been pinned as a cured bug. Its fresh seeds show an open one: all three servers can stay at the limit of their processors for 40 s, while boxes flee from node to node.
+
+Later changes turned seeds again. Overload 24 passes once more, while 8 of its 32 fresh seeds fail, so the 2 above was probably luck. Seed 7 of `wiped-lone-server` came to fail, and the same 3 of the next 60 still do.
+Seed 7 of overload 26 failed with d0282e1f, which was taken out for that reason. None of 32 fresh seeds fails with it, so it is not the cause: each saturated server in turn sheds all its streams, and saturates the other two.

@@ -136,8 +136,8 @@ def test_a_cold_start_on_full_servers_keeps_its_promises(tmp_path):
     scenario(tmp_path, "cold-start-on-full-servers", [1200085], {"isolation"})
 
 
-LATE_AFTER_A_WIPE = {5: {"isolation", "silence"}, 13: {"isolation"}, 27: {"isolation"},
-                     36: {"isolation"}}
+LATE_AFTER_A_WIPE = {5: {"isolation", "silence"}, 7: {"isolation"}, 13: {"isolation"},
+                     27: {"isolation"}, 36: {"isolation"}}
 
 
 @pytest.mark.parametrize(("seeds", "promises"), [

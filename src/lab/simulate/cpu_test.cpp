@@ -113,24 +113,26 @@ TEST_P(OverloadSwarm, GivesNoWrongAnswerAndSettles) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, OverloadSwarm, testing::Range(1, 17));
 // In these, links fell again and again because their frames lay unread.
-INSTANTIATE_TEST_SUITE_P(OldBug, OverloadSwarm, testing::Values(26, 54));
+INSTANTIATE_TEST_SUITE_P(OldBug, OverloadSwarm, testing::Values(24, 26, 54));
+
+// Plays one of the swarm's scenarios with another seed.
+std::string failure_of(int drawn, int seed) {
+  std::string text = draw_overload(drawn);
+  const std::string line = fmt::format("seed = {}", drawn);
+  text.replace(text.find(line), line.size(), fmt::format("seed = {}", seed));
+  const Scratch scratch;
+  return try_scenario(text, scratch.path()).failure;
+}
 
 // Flights and fetches keep all three servers at the limit of their processors.
 TEST(SaturatedServer, ExpectedToFailAllSettleSoonAfterASlowSpell) {
-  const Scratch scratch;
-  const Trial trial = try_scenario(draw_overload(24), scratch.path());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.failure, ""), "play had not settled");
+  const std::string failure = failure_of(24, 103);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "play had not settled");
 }
 
 // In these, one of three servers came out of a slow spell with more streams than it could send.
 TEST(SaturatedServer, ShedsStreamsToItsPeers) {
-  for (const int seed : {1, 7, 14}) {
-    std::string text = draw_overload(26);
-    const std::string drawn = "seed = 26";
-    text.replace(text.find(drawn), drawn.size(), fmt::format("seed = {}", seed));
-    const Scratch scratch;
-    EXPECT_EQ(try_scenario(text, scratch.path()).failure, "") << seed;
-  }
+  for (const int seed : {1, 7, 14}) EXPECT_EQ(failure_of(26, seed), "") << seed;
 }
 
 }  // namespace
