@@ -70,7 +70,7 @@ def test_a_drive_that_is_dead(cluster, drive):
 
 def test_a_drive_that_is_slow(cluster, drive):
     cluster.play_crowd(10)
-    with cluster.tampering("access:0", "pread64", "delay_enter=600ms"):
+    with cluster.tampering("access:0", "pread64", "delay_enter=600ms", drive.iterdir()):
         cluster.assert_lasting("access:0", "flash_slow")
     cluster.assert_clears("access:0", "flash_slow")
 

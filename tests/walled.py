@@ -48,13 +48,14 @@ class Walled(Cluster):
         self.run("nft", "-f", "-", input=f"flush ruleset\n{table}\n")
 
     @contextlib.contextmanager
-    def tampering(self, node, call, how):
-        """Delays or fails one kind of system call, in the node and its children."""
+    def tampering(self, node, call, how, files=()):
+        """Delays or fails one kind of system call, in the node and its children. With `files`, it
+        touches only the calls on those."""
         pids = [str(self.pid(node))]
         for file in Path(f"/proc/{pids[0]}/task").glob("*/children"):
             pids += file.read_text().split()
         command = ["strace", "-f", "-p", ",".join(pids), "-o", os.devnull, "-e", call,
-                   "-e", f"inject={call}:{how}"]
+                   "-e", f"inject={call}:{how}", *(f"--trace-path={file}" for file in files)]
         with subprocess.Popen([*self.enter, *command]) as strace:
             try:
                 yield
