@@ -60,6 +60,11 @@ Two tests of the gateway failed minutes after a box's slots had moved from `std:
 Boost 1.81 has an assertion that an insertion before the only element can break, and we keep assertions in a release.
 So a box aborted if its second block came before its first, and took its gateway with it. The slots are in a vector again, and a unit test tries every order of the first four blocks.
 
+## A fault that was too wide
+
+The test of a slow flash drive delayed every `pread` of the node. Once the node's loop read its threads' clocks in `/proc` by that call, the test froze the loop, as no drive can.
+The same delay now touches only the drive's files.
+
 ## How many at once
 
 Four failures were starvation. A node that waits for a core refuses viewers, so two runs of 800 viewers refused 56 and 128 sessions. The second began beside six other tests' ingests.
