@@ -75,4 +75,4 @@ Those tests cannot be made independent of speed, so they are given room. One tim
 
 Starting the longest tests first has nothing left to give: the run's last test ended 17 s after the one before it.
 
-On two cores, one at a time, we ran the heaviest and the newest timed tests: eleven end-to-end files, one of them in part, and 20 of the store's tests. All passed. The whole of `make test` was not run there.
+On two cores, one at a time, we ran the heaviest and the newest timed tests: eleven end-to-end files, the run of 800 viewers, and 20 of the store's tests. All passed. The whole of `make test` was not run there.
