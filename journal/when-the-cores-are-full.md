@@ -47,7 +47,7 @@ That too goes on the link's spare. The rule that both cases lack: **a node with 
 ## Controls behind a dead peer
 
 In hub-of-two-storm about 100 controls waited for 30 s at a survivor that was half idle. A peer that is down is taken to have the processors that it last measured, and it died in a storm.
-The survivor's own viewers would not fit in those, so none could leave a crowd. With such a peer's time taken as ample for controls, 0 and 2 were still waiting at 105 s, for 76 and 94. That cure is not in the product yet.
+The survivor's own viewers would not fit in those, so none could leave a crowd. With such a peer's time taken as ample for controls, 0 and 2 were still waiting at 105 s, for 76 and 94. That cure is in the product, but has not been run by itself.
 
 ## What lost
 
