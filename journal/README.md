@@ -113,6 +113,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [One MP4 for apps, and its protection](one-mp4-for-apps.md)
 - [Renditions](renditions.md)
 - [What an app costs the gateway](what-an-app-costs.md)
+- [Figures of earlier releases](figures-of-earlier-releases.md)
 - [The page keeps its own player](the-page-keeps-its-own-player.md)
 - [A pass for a viewing](a-pass-for-a-viewing.md)
 - [A slate for a gap](a-slate-for-a-gap.md)
