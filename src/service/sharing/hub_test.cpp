@@ -60,6 +60,32 @@ TEST_F(Hub, OnceANodeHasLeftItTheRestKeepNoControlWaitingForASecondFailure) {
   EXPECT_NEAR(watcher(0, 104).picture->position_at(region.now), 601, 0.2);
 }
 
+TEST_F(Hub, ExpectedToFailABoxThatHasLostItsFilmIsSentItAgainByANodeThatIsBusyButPunctual) {
+  join(3);
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(admits(0));
+  for (const int viewer : {101, 102, 103, 104}) region.press(0, viewer, Mode::kPlay, 700, 4);
+  region.run(5s);
+  AccessLimits limits = limits_of(0, 3);
+  limits.short_of_time = true;
+  limits.processors = from_streams(10);
+  AccessPolicy& policy = region.nodes[0].policy;
+  policy.set_limits(region.now, limits);
+  region.press(0, 104, Mode::kPlay, 500);
+  region.run(1s);
+  ASSERT_EQ(policy.figures(region.now).waiting_controls, 1);
+
+  Region::Watcher& starved = watcher(0, 1);
+  const FrameIndex frame = kFilm.timeline.frame_at(starved.picture->position_at(region.now) - 1.8);
+  starved.received = {};
+  starved.wanted = {++starved.command, Mode::kPlay, frame};
+  starved.wanted.renews = true;
+  policy.control(region.now, ViewerId{1}, starved.wanted);
+  region.run(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starved.received.contains(kFilm.timeline.block_of(frame))),
+                          "received");
+  EXPECT_EQ(policy.figures(region.now).waiting_controls, 1);
+}
+
 TEST_F(Hub, ANodeThatStartsBesideADeadPeerKeepsNoRoomForIt) {
   region.nodes[0].policy.set_limits(region.now, limits_of(0, 2));
   for (int viewer = 1; viewer <= 45; ++viewer) {
