@@ -35,6 +35,8 @@ Why the film was lost in the first place has not been traced. One viewer lost it
 | `4d988bd9` | 26,363 | 3 | 330 | 5,159 | 287 |
 | The first version of the door, and [some savings](where-fridays-cores-go.md) | 31,649 | 1 or more | 269 | 1,166 | 98 |
 
+The door was not run apart from the savings.
+
 ## 110,000 viewers do not fit on 32 cores
 
 saturday-thin was run once with the first version of the door, its storm at 355 s and its kill at 385 s. The host took a tenth of the processors' time away in the first 200 s, and newcomers were refused then too.

@@ -30,3 +30,7 @@ Worked out from the constants, with no jitter.
 
 Repeats through the own node cost the store nothing, as they wait under one key. We built the fourth row first. It made a box whose node is cut from the store wait 0.6 s longer for its second peer, and the last row delays nothing.
 Two more tries, each lost one time in fifty, should turn eight such saves in a run into one in 300 runs.
+
+## Run
+
+At `4d988bd9` the whole of friday-thin met every target, once. The longest save took 2.6 s. All those over 1.6 s began within a second of the cut of the store's leader, so that election is now the thin margin.

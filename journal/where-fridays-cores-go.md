@@ -41,6 +41,31 @@ A sleeping box learns late of beacons that its own line has lost, so only boxes 
 
 Starts are 12 ms slower. That was not traced. Our guess is that a box's request and its answer each now wait for a lane's nap, which is 6 ms in this scenario.
 
+## A second pass
+
+Shares are of the role, from profiles of the ramp on 12 cores and of the idle cluster. Only the huge pages were measured by themselves.
+
+| What we saw | Change | Gain |
+|---|---|---|
+| The allocator and page faults: 8% of a head | Huge pages from 300 sessions on. A node with a crowd fills its buffer anyway | 4% of an access node, with eight raced against eight. 2% of a server, which was not kept |
+| Each repeated beacon was read from a cold parcel: 2.4% of the boxes | The first beacon stands for its repeats | Under 1.4% in a later profile of saturday-thin |
+| A box's eviction ranked all its slots: 2.2% | Steady play drops the oldest | Under 1.4% there, but the search beside it went from 1.5% to 2.9% |
+| That eviction moves every slot | Boost's `devector` | **Not kept: it crashed** at an insert before a lone element. No unit test made one |
+| Cutting runs of blocks: 8% of a head in a steep ramp, a fifth of it one stalled load | They are cut in place | Not measured |
+| Opening files: 5% of the idle daemons | Threads' clocks stay open | Not measured apart |
+| OpenSSL, by our reading mostly for the guards' verdicts: 13% of them | A handshake carries no root certificate | Not measured apart |
+
+The ramp, three times each in turn on 32 quiet cores. Every run had about 60,540 viewers and no stall, gap or refusal. The later commit still had the `devector`.
+
+| | `4d988bd9` | `d486c153` |
+|---|---|---|
+| Cores at the end | 19.32, 17.81, 19.23 | 18.30, 19.52, 18.22 |
+| Processor seconds, in the whole run | 4,156; 4,047; 4,334 | 3,950; 4,058; 4,002 |
+
+That is 4% less time at the median. The cores at the end differ by less than the runs do. In the later commit's second run, the machine waited seven times as long for its host's processors.
+
+Looking up a title is 5% of a server and 2% of a head. It was left, as a faster table has no fixed order, and we had not checked who depends on that.
+
 ## Wrong guesses
 
 - **That 640 idle links beat 20 times a second.** Only 112 at most do, and [the others rest](links-that-rest.md). An idle node's profile is flat, and two fifths of it are the kernel's.
