@@ -123,7 +123,7 @@ void Recorder::take_up(const std::vector<Order>& orders) {
       job.take->amend(order);
     } else {
       spdlog::info("takes up the order for \"{}\"", order.name());
-      job.take = std::make_shared<Take>(site_, order);
+      job.take = std::make_shared<Take>(site_, ports_, order);
     }
   }
 }

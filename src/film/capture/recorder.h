@@ -41,6 +41,7 @@ class Recorder {
   void change(std::uint64_t id, const std::function<void(Job&)>& how);
 
   const Site site_;
+  Ports ports_{site_.ip};
   mutable std::mutex mutex_;  // guards the next three
   bool has_read_orders_ = false;
   std::string unreadable_;

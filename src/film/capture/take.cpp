@@ -36,8 +36,9 @@ std::vector<ServerId> choose_voters(TitleId title, const Site& site) {
 
 bool Take::Figures::is_late() const { return behind > kWorthTelling; }
 
-Take::Take(const Site& site, Order order)
+Take::Take(const Site& site, Ports& ports, Order order)
     : site_(site),
+      ports_(ports),
       began_(site.date()),
       order_(std::move(order)),
       thread_(std::bind_front(&Take::run, this)) {}
@@ -147,7 +148,7 @@ void Take::listen() {
   if (listener_) return;
   const Order own = order();
   const auto feed = std::ranges::find(own.feeds(), site_.recorder, &Order::Feed::recorder);
-  auto listener = std::make_unique<Listener>(FeedUrl::parse(feed->url()), site_.ip,
+  auto listener = std::make_unique<Listener>(ports_, FeedUrl::parse(feed->url()),
                                              [this] { return site_.date(); });
   const std::scoped_lock lock(mutex_);
   listener_ = std::move(listener);

@@ -23,8 +23,8 @@ class Take {
     bool is_late() const;
   };
 
-  // Keeps the reference.
-  Take(const Site& site, Order order);
+  // Keeps the references.
+  Take(const Site& site, Ports& ports, Order order);
 
   // All four are for any thread.
   Order order() const;
@@ -49,6 +49,7 @@ class Take {
                                          const std::stop_token& stop);
 
   const Site& site_;
+  Ports& ports_;
   Cutter cutter_;
   Date began_;
   mutable std::mutex mutex_;  // guards the next six, which only the thread changes but the first

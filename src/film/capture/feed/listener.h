@@ -3,17 +3,16 @@
 #include <mutex>
 #include <thread>
 
-#include "base/os/descriptor.h"
 #include "film/capture/feed/backlog.h"
-#include "film/capture/feed/url.h"
+#include "film/capture/feed/port.h"
 
 namespace kvod::capture {
 
 // Hears one feed on a thread of its own, so that no wait of the recorder's loses a datagram.
 class Listener {
  public:
-  // A group is joined at `own_ip`, unless the URL names another. Throws Error.
-  Listener(const FeedUrl& url, std::uint32_t own_ip, std::function<Date()> date);
+  // Keeps the reference. Throws Error.
+  Listener(Ports& ports, const FeedUrl& url, std::function<Date()> date);
 
   // What has come since the last call. From any thread, like the next.
   Backlog take();
@@ -21,11 +20,12 @@ class Listener {
 
  private:
   void listen(const std::stop_token& stop);
+  void read(const std::stop_token& stop);
   std::size_t receive(std::span<std::uint8_t> out, const std::stop_token& stop);
 
   FeedUrl url_;
   std::function<Date()> date_;
-  os::Descriptor socket_;
+  Tap tap_;
   Bytes datagram_;
   ByteView unread_;
   mutable std::mutex mutex_;  // guards the next two

@@ -1,0 +1,129 @@
+#include "film/capture/feed/port.h"
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <functional>
+#include <set>
+
+#include "base/os/descriptor.h"
+
+namespace kvod::capture {
+namespace {
+
+constexpr int kSocketBytes = 16 << 20;  // as far as net.core.rmem_max allows
+// A tap whose reader is further behind drops what comes, as a socket would.
+constexpr std::size_t kMostWaitingBytes = 64 << 20;
+
+std::size_t cost_of(ByteView datagram) { return sizeof(FeedDatagram) + datagram.size(); }
+
+os::Descriptor open_socket(const FeedUrl& url, std::uint32_t own_ip) {
+  const std::string action = "listen at " + url.address.to_string();
+  os::Descriptor fd(os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), action));
+  const auto set = [&](int level, int option, const auto& value) {
+    os::checked(setsockopt(fd.get(), level, option, &value, sizeof value), action);
+  };
+  set(SOL_SOCKET, SO_RCVBUF, kSocketBytes);
+  if (url.address.is_multicast()) set(SOL_SOCKET, SO_REUSEADDR, 1);
+  const sockaddr_in at{AF_INET, htons(url.address.port), {htonl(url.address.ip)}};
+  os::checked(bind(fd.get(), reinterpret_cast<const sockaddr*>(&at), sizeof at), action);
+  if (!url.address.is_multicast()) return fd;
+  const in_addr interface{htonl(url.interface != 0 ? url.interface : own_ip)};
+  if (url.source == 0) {
+    set(IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{at.sin_addr, interface});
+  } else {
+    set(IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP,
+        ip_mreq_source{at.sin_addr, interface, {htonl(url.source)}});
+  }
+  return fd;
+}
+
+}  // namespace
+
+class Ports::Port {
+ public:
+  Port(const FeedUrl& url, std::uint32_t own_ip)
+      : socket_(open_socket(url, own_ip)), thread_(std::bind_front(&Port::receive, this)) {}
+
+  void add(Tap& tap) {
+    const std::scoped_lock lock(mutex_);
+    taps_.insert(&tap);
+  }
+  // Returns how many are left.
+  std::size_t remove(Tap& tap) {
+    const std::scoped_lock lock(mutex_);
+    taps_.erase(&tap);
+    return taps_.size();
+  }
+
+ private:
+  void receive(const std::stop_token& stop) {
+    // Linux wakes the reader even of a socket that is not connected.
+    const std::stop_callback wake(stop, [this] { shutdown(socket_.get(), SHUT_RD); });
+    Bytes datagram(UINT16_MAX);
+    while (!stop.stop_requested()) {
+      sockaddr_in from{};
+      socklen_t from_bytes = sizeof from;
+      const ssize_t got = recvfrom(socket_.get(), datagram.data(), datagram.size(), 0,
+                                   reinterpret_cast<sockaddr*>(&from), &from_bytes);
+      if (got <= 0) continue;
+      const std::scoped_lock lock(mutex_);
+      for (Tap* tap : taps_) {
+        tap->deliver(ntohl(from.sin_addr.s_addr), ByteView(datagram).first(got));
+      }
+    }
+  }
+
+  os::Descriptor socket_;
+  std::mutex mutex_;  // guards the next
+  std::set<Tap*> taps_;
+  std::jthread thread_;  // last, so that it ends first
+};
+
+Ports::Ports(std::uint32_t own_ip) : own_ip_(own_ip) {}
+
+Ports::~Ports() = default;
+
+// A group's sender and interface belong to the socket's membership.
+Ports::Name Ports::name_of(const FeedUrl& url) {
+  const bool is_group = url.address.is_multicast();
+  return {url.address.ip, url.address.port, is_group ? url.source : 0,
+          is_group ? url.interface : 0};
+}
+
+void Ports::attach(const FeedUrl& url, Tap& tap) {
+  const std::scoped_lock lock(mutex_);
+  const Name name = name_of(url);
+  if (!open_.contains(name)) open_.emplace(name, std::make_unique<Port>(url, own_ip_));
+  open_.at(name)->add(tap);
+}
+
+void Ports::detach(const FeedUrl& url, Tap& tap) {
+  const std::scoped_lock lock(mutex_);
+  const auto port = open_.find(name_of(url));
+  if (port->second->remove(tap) == 0) open_.erase(port);
+}
+
+Tap::Tap(Ports& ports, const FeedUrl& url) : ports_(ports), url_(url) { ports.attach(url, *this); }
+
+Tap::~Tap() { ports_.detach(url_, *this); }
+
+std::optional<FeedDatagram> Tap::next(Duration patience, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  arrived_.wait_for(lock, stop, patience, [this] { return !waiting_.empty(); });
+  if (waiting_.empty() || stop.stop_requested()) return std::nullopt;
+  FeedDatagram oldest = std::move(waiting_.front());
+  waiting_.pop_front();
+  waiting_bytes_ -= cost_of(oldest.bytes);
+  return oldest;
+}
+
+void Tap::deliver(std::uint32_t sender, ByteView bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (waiting_bytes_ > kMostWaitingBytes) return;
+  waiting_bytes_ += cost_of(bytes);
+  waiting_.push_back({sender, Bytes(bytes.begin(), bytes.end())});
+  arrived_.notify_one();
+}
+
+}  // namespace kvod::capture
