@@ -75,8 +75,9 @@ struct Burst {
 };
 using Feed = std::vector<Burst>;
 
-// `clock_of` gives what the feed's clock reads at a picture.
-Feed make_feed(int group, const std::function<Ticks(int)>& clock_of) {
+// `clock_of` gives what the feed's clock reads at a picture. Its headers always say 25 a second.
+Feed make_feed(int group, const std::function<Ticks(int)>& clock_of, AVRational rate = {25, 1}) {
+  const Cadence cadence{group, rate.num, rate.den};
   const ingest::Recipe recipe{
       .timeline = {{.frames_per_block = group}},
       .format = {.width = kSide, .height = kSide, .matrix = AVCOL_SPC_SMPTE170M},
@@ -106,8 +107,8 @@ Feed make_feed(int group, const std::function<Ticks(int)>& clock_of) {
   for (int number = 0; const auto coded = ingest::next_packet(*encoder, next_picture); ++number) {
     if (number == 0 || clock_of(number) < clock_of(number - 1)) muxer.emplace(streams);
     muxer->write_picture(clock_of(number), av::to_bytes(*coded));
-    for (; sound.time < kCadence.time_of(number + 1); sound = sounds->next().value()) {
-      const Ticks into = to_ticks(sound.time - kCadence.time_of(number));
+    for (; sound.time < cadence.time_of(number + 1); sound = sounds->next().value()) {
+      const Ticks into = to_ticks(sound.time - cadence.time_of(number));
       if (into >= 0) muxer->write_sound(0, clock_of(number) + into, sound.bytes);
     }
     feed.push_back({kCadence.time_of(number), muxer->take()});
@@ -159,6 +160,14 @@ void edit_tables(Burst& burst, const std::function<void(std::span<std::uint8_t>)
   }
 }
 
+// The header of the picture's PES packet, and what follows it in that transport packet.
+std::span<std::uint8_t> picture_header_in(Burst& burst) {
+  constexpr std::array<std::uint8_t, 4> kPictureBegins{0, 0, 1, 0xE0};
+  const std::size_t at =
+      std::ranges::search(burst.bytes, kPictureBegins).begin() - burst.bytes.begin();
+  return std::span(burst.bytes).subspan(at, kPacketBytes - at % kPacketBytes);
+}
+
 // One recorder's view of a feed.
 class Ear {
  public:
@@ -207,6 +216,7 @@ struct Recording {
   std::vector<int> pictures;
   std::vector<float> sound;
   int kept = 0;
+  Format format;
 };
 
 // The recorders take turns at the blocks, but for one that lacks some of the feed.
@@ -222,7 +232,7 @@ Recording record(const std::vector<Feed>& feeds, Seconds length, Ticks to_stretc
   *order.mutable_format() = *format;
   const Timeline timeline = timeline_of(order);
 
-  Recording recording;
+  Recording recording{.format = *format};
   ingest::Decoder pictures(AV_CODEC_ID_H264);
   ingest::Decoder sounds(AV_CODEC_ID_AAC);
   const auto decode = [&](const AVPacket* picture) {
@@ -440,6 +450,49 @@ TEST_P(AFeed, OfAnyDamagedBytesStillGivesAWholeTitle) {
     recorded += record({feed}, 5).pictures.empty() ? 0 : 1;
   }
   EXPECT_GE(recorded, 9);
+}
+
+TEST_P(AFeed, WithFewTimestampsKeepsEveryPicture) {
+  Feed feed = steady_feed(GetParam());
+  for (int number = 0; number < kPictures; ++number) {
+    if (number % 15 == 0) continue;
+    const std::span header = picture_header_in(feed[number]);
+    header[7] = 0;
+    std::ranges::fill(header.subspan(9, header[8]), 0xFF);
+  }
+  const Recording recording = record({feed, feed}, kLength);
+  EXPECT_EQ(recording.pictures, numbers(0, kPictures));
+  EXPECT_EQ(recording.kept, GetParam() == 12 ? 16 : 0);
+}
+
+TEST_P(AFeed, StampedInMillisecondsHasItsTrueRate) {
+  for (const AVRational rate : {AVRational{60, 1}, {60'000, 1001}, {30'000, 1001}, {24, 1}}) {
+    Feed feed = make_feed(
+        GetParam(),
+        [rate](int number) {
+          return to_ticks(10 + std::round(1000 * number / av_q2d(rate)) / 1000);
+        },
+        rate);
+    for (int number = 0; number < kPictures; ++number) feed[number].at = number / av_q2d(rate);
+    const Recording recording = record({feed}, 2);
+    EXPECT_EQ(recording.format.rate_num(), rate.num);
+    EXPECT_EQ(recording.format.rate_den(), rate.den);
+    EXPECT_EQ(recording.pictures, numbers(0, static_cast<int>(recording.pictures.size())));
+  }
+}
+
+TEST_P(AFeed, ThatDropsOutAfterADelayLeavesAGapOfTheTrueLength) {
+  Feed feed = steady_feed(GetParam());
+  for (int number = 70; number < 190; ++number) feed[number].at = feed[190].at;
+  const Feed later = steady_feed(GetParam(), to_ticks(10 + kCadence.time_of(kPictures + 60)));
+  for (Burst burst : later) {
+    burst.at += kCadence.time_of(kPictures + 60);
+    feed.push_back(burst);
+  }
+  const Recording recording = record({feed}, 17);
+  const std::ptrdiff_t last = frame_of(recording, kPictures - 1);
+  EXPECT_EQ(recording.pictures.at(last + 30), kSlate);
+  EXPECT_EQ(recording.pictures.at(last + 62), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Groups, AFeed, testing::Values(12, 40));

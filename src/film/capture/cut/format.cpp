@@ -1,5 +1,6 @@
 #include "film/capture/cut/format.h"
 
+#include "film/ingest/plan/frame_rate.h"
 #include "film/ingest/read/libav_versions.h"
 #include "film/media/ts/muxer.h"
 
@@ -16,24 +17,55 @@ constexpr Seconds kMostBeforeTheStart = 1;
 // second.
 constexpr double kShareForOneBlock = 0.78;
 
-// A lost picture makes a step longer, and so does a repeated field.
-AVRational rate_of(const std::deque<Picture>& pictures) {
-  std::vector<Ticks> steps;
-  for (std::size_t next = 1; next < pictures.size(); ++next) {
-    steps.push_back(ticks_between(pictures[next - 1].stamp.pts, pictures[next].stamp.pts));
+// Over this long, 60 and 59.94 a second are further apart than timestamps in milliseconds are off.
+constexpr Seconds kEnoughForARate = 2.05;
+
+// The feed's first pictures, as ingest would have surveyed them in a file.
+struct Opening {
+  ingest::Stream stream;
+  std::map<std::int64_t, Ticks> times;  // of each picture, by the number of its packet
+
+  Seconds length() const { return stream.stamps.empty() ? 0 : stream.stamps.back().time; }
+};
+
+// A reel of its own decodes them, and keeps none, since seconds of pictures take much memory.
+Opening survey(std::span<const FeedPacket> packets) {
+  constexpr std::size_t kMostPictures = 600;
+  PictureReel reel;
+  for (const FeedPacket& packet : packets) reel.add(packet);
+  Opening opening;
+  ingest::Stream& stream = opening.stream;
+  std::optional<Ticks> first;
+  reel.drop_while([&](const Picture& picture) {
+    first = first.value_or(picture.stamp.pts);
+    opening.times[picture.number] = picture.stamp.pts;
+    stream.stamps.push_back({.time = seconds_of(ticks_between(*first, picture.stamp.pts))});
+    // A recorder makes one picture of both fields.
+    stream.pictures.scans.push_back(ingest::Scan::kProgressive);
+    return opening.length() < 2 * kSurveyed && stream.stamps.size() < kMostPictures;
+  });
+  stream.pictures.declared_rate = reel.declared_rate();
+  return opening;
+}
+
+// Seconds of timestamps from a wall clock give only a rough rate, where a whole file gives a true
+// one. So a rate that nobody sends gives way to the header's, or to a whole one.
+AVRational rate_of(ingest::Stream& stream) {
+  constexpr double kRoughness = 0.03;
+  const AVRational rate = ingest::natural_rate({&stream});
+  const AVRational whole{static_cast<int>(std::lround(av_q2d(rate))), 1};
+  const bool is_ntsc = rate.den == 1001 && rate.num % 1000 == 0;
+  for (const AVRational usual : {stream.pictures.declared_rate, whole}) {
+    if (rate.den != 1 && !is_ntsc && std::abs(av_q2d(usual) / av_q2d(rate) - 1) < kRoughness) {
+      return ingest::usable_rate(usual);
+    }
   }
-  std::ranges::sort(steps);
-  double fps = 1 / seconds_of(std::max<Ticks>(steps[steps.size() / 4], 1));
-  while (fps > ingest::kMostFps + 0.5) fps /= 2;
-  fps = std::max(fps, ingest::kLeastFps);
-  const auto whole = static_cast<int>(std::lround(fps));
-  const bool is_ntsc = whole % 6 == 0 && std::abs(fps * 1.001 - whole) < std::abs(fps - whole);
-  return is_ntsc ? AVRational{whole * 1000, 1001} : AVRational{whole, 1};
+  return ingest::usable_rate(rate);
 }
 
 // Sets the blocks to the feed's own groups, if those are even, closed and fit a stream.
-void try_to_keep(std::span<const FeedPacket> packets, const Picture& sample, double stream_kbps,
-                 Format& format) {
+void try_to_keep(std::span<const FeedPacket> packets, const Opening& opening, const Picture& sample,
+                 double stream_kbps, Format& format) {
   constexpr double kMostForPictures = 0.9;
   constexpr double kNtscSlack = 1.0011;
   const auto shape = ingest::PictureFormat::of(*sample.frame);
@@ -52,8 +84,9 @@ void try_to_keep(std::span<const FeedPacket> packets, const Picture& sample, dou
     const AVPacket& coded = *packets[number].coded;
     bytes += coded.size;
     if (ts::traits_of({coded.data, coded.data + coded.size}).stands_alone()) keys.push_back(number);
-    if (keys.empty()) continue;
-    const Ticks since_key = ticks_between(packets[keys.back()].coded->pts, wrap(coded.pts));
+    const auto& times = opening.times;
+    if (keys.empty() || !times.contains(keys.back()) || !times.contains(number)) continue;
+    const Ticks since_key = ticks_between(times.at(keys.back()), times.at(number));
     const std::int64_t shown_as = std::lround(seconds_of(since_key) / cadence.time_of(1));
     held_back = std::max(held_back, number - keys.back() - shown_as);
   }
@@ -89,11 +122,16 @@ std::optional<Format> find_format(PictureReel& reel, Date from, double stream_kb
   if (packets.empty() || packets.back().arrival < after(first_arrival, kSurveyed)) {
     return std::nullopt;
   }
-  const std::deque<Picture>& pictures = reel.first(kPicturesForARate);
-  if (pictures.size() < kPicturesForARate) return std::nullopt;
+  Opening opening = survey(packets);
+  if (opening.stream.stamps.size() < kPicturesForARate ||
+      (opening.length() < kEnoughForARate &&
+       packets.back().arrival < after(first_arrival, 2 * kSurveyed))) {
+    return std::nullopt;
+  }
 
-  const AVRational rate = rate_of(pictures);
-  const auto shape = ingest::PictureFormat::of(*pictures.front().frame);
+  const Picture& first = reel.first(1).front();
+  const AVRational rate = rate_of(opening.stream);
+  const auto shape = ingest::PictureFormat::of(*first.frame);
   const ingest::PictureFormat encoded =
       ingest::encoded_format(shape, kShareForOneBlock * stream_kbps, av_q2d(rate));
   Format format;
@@ -103,7 +141,7 @@ std::optional<Format> find_format(PictureReel& reel, Date from, double stream_kb
   format.set_width(encoded.width);
   format.set_height(encoded.height);
   format.set_pixel_aspect(shape.pixel_aspect);
-  try_to_keep(packets, pictures.front(), stream_kbps, format);
+  try_to_keep(packets, opening, first, stream_kbps, format);
   if (format.keeps_pictures()) {
     reel.drop_while([](const Picture& picture) { return picture.stamp.since_key != 0; });
     if (reel.first(1).empty()) return std::nullopt;

@@ -65,7 +65,8 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
     if (!on_time || picture.damaged) cursor.set_flawed(true);
     const Seconds arrived = to_seconds(picture.arrival - air_date(timeline, number));
     if (!on_time) {
-      if (early > 0 && seconds_of(early) <= arrived + kMostJitter) continue;
+      const Seconds lead = cursor.lead_ms() / 1e3;
+      if (early > 0 && seconds_of(early) <= arrived + lead + kMostJitter) continue;
       frame.offset.reset();
       if (arrived > timeline.time_of(1)) continue;
       if (keeps_groups && picture.since_key % timeline.frames_per_block != place) continue;
@@ -73,6 +74,7 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
       cursor.set_offset(*frame.offset);
       cursor.clear_to_stretch();
     }
+    cursor.set_lead_ms(std::lround(std::max(-arrived, 0.0) * 1e3));
     is_late |= arrived > kLate;
     frame.picture = next++;
     cursor.set_blank(false);

@@ -1,10 +1,21 @@
 #include "film/capture/cut/picture_reel.h"
 
+#include "film/ingest/read/libav_versions.h"
+
 namespace kvod::capture {
 namespace {
 
 constexpr std::size_t kMostUnshown = 64;  // H.264 holds back 16 pictures, of two fields each
 constexpr std::size_t kLongestGroup = 600;
+constexpr std::int64_t kNoNumber = -1;
+
+// The decoder tells each picture the number of its packet, since a timestamp may be missing.
+av::Owned<AVPacket> numbered(const FeedPacket& packet, std::int64_t number) {
+  av::Owned<AVPacket> coded(av_packet_clone(packet.coded.get()));
+  coded->pos = number;
+  ingest::note_position(*coded);
+  return coded;
+}
 
 }  // namespace
 
@@ -63,30 +74,31 @@ bool PictureReel::decode_one() {
     // The feed may have been only late, and then its pictures refer to those before the silence.
     decoder_.emplace(codec_);
     for (const FeedPacket& earlier : group_) {
-      decoder_->send(earlier.coded.get());
+      decoder_->send(numbered(earlier, kNoNumber).get());
       receive();
     }
   }
   group_.push_back(packet);
   unshown_.push_back({packet, packets_++});
   if (unshown_.size() > kMostUnshown) unshown_.pop_front();
-  decoder_->send(packet.coded.get());
+  decoder_->send(numbered(packet, unshown_.back().number).get());
   receive();
   return true;
 }
 
 void PictureReel::receive() {
   while (av::Owned<AVFrame> frame = decoder_->receive()) {
-    const auto sent = std::ranges::find(unshown_, frame->pts,
-                                        [](const Sent& one) { return one.packet.coded->pts; });
-    if (sent == unshown_.end() || frame->pts == AV_NOPTS_VALUE) continue;
+    const auto sent = std::ranges::find(unshown_, ingest::position_of(*frame), &Sent::number);
+    if (sent == unshown_.end()) continue;
+    declared_rate_ = decoder_->codec().framerate;
     const AVPacket& coded = *sent->packet.coded;
     const bool is_key = (coded.flags & AV_PKT_FLAG_KEY) != 0;
     since_key_ = is_key ? 0 : since_key_ + 1;
     damaged_ = (damaged_ && !is_key) || frame->decode_error_flags != 0 ||
                (coded.flags & AV_PKT_FLAG_CORRUPT) != 0;
-    const Stamp stamp{frame->pts, sent->packet.arrival, since_key_, damaged_};
-    decoded_.push_back({stamp, std::move(frame), sent->packet.coded, sent->number, codec_});
+    const Stamp stamp{
+        .arrival = sent->packet.arrival, .since_key = since_key_, .damaged = damaged_};
+    timer_.pass({stamp, std::move(frame), sent->packet.coded, sent->number, codec_}, decoded_);
     unshown_.erase(sent);
   }
 }

@@ -1,18 +1,10 @@
 #pragma once
 
-#include "film/capture/cut/layout.h"
+#include "film/capture/cut/picture_timer.h"
 #include "film/capture/feed/backlog.h"
 #include "film/ingest/read/decoder.h"
 
 namespace kvod::capture {
-
-struct Picture {
-  Stamp stamp;
-  av::Owned<AVFrame> frame;
-  std::shared_ptr<const AVPacket> coded;
-  std::int64_t number = 0;  // of that packet, in the order of decoding
-  AVCodecID codec = AV_CODEC_ID_NONE;
-};
 
 // A feed's pictures that have yet to be recorded. They are decoded only as they are needed, so a
 // backlog takes no more memory than the feed did.
@@ -28,6 +20,8 @@ class PictureReel {
 
   // Those that are not decoded yet, and those of the present group of pictures that are.
   std::vector<FeedPacket> coded() const;
+  // What the latest pictures' own headers say. Its numerator is 0 if they say nothing.
+  AVRational declared_rate() const { return declared_rate_; }
 
  private:
   struct Sent {
@@ -40,11 +34,13 @@ class PictureReel {
   void flush();
 
   Backlog waiting_;
+  PictureTimer timer_;
   std::deque<Picture> decoded_;
   std::optional<ingest::Decoder> decoder_;
   AVCodecID codec_ = AV_CODEC_ID_NONE;
   std::vector<FeedPacket> group_;  // since the last key frame
   std::deque<Sent> unshown_;       // in the decoder
+  AVRational declared_rate_{0, 1};
   std::int64_t packets_ = 0;
   std::int64_t since_key_ = 0;
   bool damaged_ = false;  // until the next key frame

@@ -41,7 +41,6 @@ Decoder::Decoder(const Input& input, int index) {
   if (kind == nullptr) return;
   codec_.reset(avcodec_alloc_context3(kind));
   av::check(avcodec_parameters_to_context(codec_.get(), stream.codecpar), "set up a decoder");
-  pass_on_positions(*codec_);
   codec_->pkt_timebase = stream.time_base;
   if (kind->type == AVMEDIA_TYPE_VIDEO) crop_ = input.tags_of(index).crop;
   open(*kind);
@@ -57,6 +56,7 @@ Decoder::Decoder(AVCodecID codec) {
 }
 
 void Decoder::open(const AVCodec& kind) {
+  pass_on_positions(*codec_);
   codec_->thread_count = kind.type == AVMEDIA_TYPE_VIDEO ? kDecoderThreads : 1;
   // A frame is to carry only what its own bitstream says.
   codec_->sample_aspect_ratio = {0, 1};
