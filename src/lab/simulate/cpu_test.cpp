@@ -1,7 +1,6 @@
 // Whole clusters on finite processors.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -125,9 +124,8 @@ std::string failure_of(int drawn, int seed) {
 }
 
 // Flights and fetches keep all three servers at the limit of their processors.
-TEST(SaturatedServer, ExpectedToFailAllSettleSoonAfterASlowSpell) {
-  const std::string failure = failure_of(24, 103);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure, ""), "play had not settled");
+TEST(SaturatedServer, AllSettleSoonAfterASlowSpell) {
+  EXPECT_EQ(failure_of(24, 103), "");
 }
 
 // In these, one of three servers came out of a slow spell with more streams than it could send.

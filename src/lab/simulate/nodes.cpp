@@ -51,7 +51,9 @@ class ServerNode final : public Node {
   ServerNode(World& world, int index)
       : Node(world, {Role::kServer, index}),
         timer_(world.scheduler, Random(random_.next())),
-        disk_(id(), world.directory, world.films, world.scheduler, host_, timer_) {}
+        disk_(id(), world.directory, world.films, world.scheduler, host_, timer_) {
+    if (host_.cpu() != nullptr) weigh({});
+  }
 
   void wipe() override { disk_.wipe(); }
   std::map<TitleId, Time> whole_at() const override { return disk_.whole_at(); }
@@ -74,6 +76,7 @@ class ServerNode final : public Node {
   }
 
   void halt() override { server_.reset(); }
+  void note_strain(Time now, double share) override { server_->note_strain(now, share); }
 
   void collect() override {
     const server::Status status = server_->status();
@@ -122,16 +125,7 @@ class AccessNode final : public Node, private store::SessionStore {
   }
 
  private:
-  // Tells the node its strain from now on, as its daemon would.
-  void weigh(Duration busy_before) {
-    world_.scheduler.after(kWeighEvery, [this, busy_before] {
-      const Duration busy = host_.cpu()->busy_so_far(world_.scheduler.now());
-      const Duration busiest = std::max(busy - busy_before, lanes_->take_longest_work());
-      const double strain = to_seconds(busiest) / to_seconds(kWeighEvery);
-      if (host_.running()) host_.run([this, strain](Time now) { node_->note_strain(now, strain); });
-      weigh(busy);
-    });
-  }
+  void note_strain(Time now, double share) override { node_->note_strain(now, share); }
 
   void boot(std::uint64_t seed, bool restarted) override {
     const Scenario& scenario = world_.scenario;
@@ -255,6 +249,16 @@ Node::Node(World& world, NodeName name)
   if (const auto speed = world.scenario.cluster.cpu_speed) host_.limit_speed(*speed);
   lanes_.emplace(world.scheduler, host_, port_, count_lanes(world.scenario, name.role),
                  Random(~world.scenario.seed, address_of(name).ip));
+}
+
+void Node::weigh(Duration busy_before) {
+  world_.scheduler.after(kWeighEvery, [this, busy_before] {
+    const Duration busy = host_.cpu()->busy_so_far(world_.scheduler.now());
+    const Duration busiest = std::max(busy - busy_before, lanes_->take_longest_work());
+    const double strain = to_seconds(busiest) / to_seconds(kWeighEvery);
+    if (host_.running()) host_.run([this, strain](Time now) { note_strain(now, strain); });
+    weigh(busy);
+  });
 }
 
 void Node::kill() {

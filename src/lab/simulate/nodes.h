@@ -64,6 +64,9 @@ class Node {
  protected:
   virtual void boot(std::uint64_t seed, bool restarted) = 0;
   virtual void halt() = 0;
+  virtual void note_strain(Time now, double share) = 0;
+  // Tells the node its strain from now on, as its daemon would.
+  void weigh(Duration busy_before);
   // Adds to `usage_` and to the world's counters all that the logic has counted since last time.
   virtual void collect() = 0;
 

@@ -131,7 +131,7 @@ void Shell::run(Service& service) {
     service.note_strain(now, strain_.read(now, clocks.read(now)));
     weigh.set(now + kWeighEvery);
   });
-  if (node.name.role == Role::kAccess) weigh.set(started_);
+  weigh.set(started_);
   const io::StopSignals signals(loop_, [this](Time) { loop_.stop(); });
   const AdminServer admin(
       node.second_address(), keys,

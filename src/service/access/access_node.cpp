@@ -6,7 +6,6 @@
 #include "service/access/desk.h"
 #include "service/access/gauges.h"
 #include "service/access/sessions.h"
-#include "service/access/straggler.h"
 #include "service/access/supply.h"
 #include "service/access/upstream.h"
 
@@ -24,9 +23,6 @@ constexpr Duration kDrainGrace = 3s;  // for the last box to move before the bea
 // messages.
 constexpr int kMostMessagesInATurn = 2048;
 constexpr int kMessagesFetchedTogether = 64;
-
-// With a third of its time to spare, it takes so many times a pause to send what fell due in it.
-constexpr int kCatchUpInPauses = 2;
 
 transport::Hop plant_of(const Config& config) {
   return {transport::Hop::Kind::kPlant, config.streams, config.bitrate_kbps, config.groups};
@@ -65,7 +61,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         desk_(config, directory, store, reporter_, registry_, boxes_, counters_),
         sessions_(config, directory, boxes_, reporter_, store, registry_, policy_, sender_,
                   counters_),
-        gauges_(config, directory, sessions_, boxes_, sender_, policy_, cpu_),
+        gauges_(config, directory, sessions_, boxes_, sender_, policy_, cpu_, governor_),
         beacon_(config.id, directory, upstream_.lost_peers(), network,
                 config.restarted ? sender_.rest_after_restart() : 0s) {
     sessions_.watch_holders(std::bind_front(&State::lacks_holders, this));
@@ -143,11 +139,11 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     const Doorway::Tally tally = boxes_.tally();
     Status status{
         .serving = beacon_.serving(),
-        .stands_aside = straggler_.stands_aside(now),
+        .stands_aside = governor_.stands_aside(now),
         .draining = draining(),
         .drained = draining() && sessions_.size() == 0 && reporter_.is_settled() &&
                    !boxes_.awaits_leave(now),
-        .busy = sessions_.busy(),
+        .busy = governor_.is_busy(),
         .lag = to_seconds(cpu_.lag()),
         .budget = gauges_.budget(),
         .capacity = gauges_.capacity(),
@@ -235,12 +231,12 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       // The boxes have gone elsewhere, and sending what fell due meanwhile would be a burst.
       sessions_.forget_all(now);
       beacon_.restart();
-      gauges_.catch_up_until(now);
+      governor_.stood_still(now, {});
     } else if (pause >= to_duration(sharing::kLead)) {
       // Every picture has stopped. Starting them all afresh would cost more than the node has.
       sessions_.forgive(pause);
       policy_.stood_still(now, pause);
-      gauges_.catch_up_until(now + kCatchUpInPauses * pause);
+      governor_.stood_still(now, pause);
     }
     // Signs of life come before a backlog of datagrams, however long that is.
     if (beat_at_ != Time{} && now >= beat_at_ + Beacon::kPeriod) {
@@ -251,7 +247,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   bool is_stale(Time now, Time arrived) const {
     if (links_.awaits_verdict()) return true;
-    return gauges_.pace() != Pace::kPunctual && now > arrived + Doorways::kLongestWait;
+    return governor_.is_short_of_time() && now > arrived + Doorways::kLongestWait;
   }
 
   void answer_lanes(Time now) {
@@ -276,14 +272,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   void beat(Time now) {
     links_.review(now, directory_);
     const Duration lag = now - std::exchange(beat_at_, now + Beacon::kPeriod);
-    gauges_.review(now, lag, links_.lateness());
-    supply_.set_late(now, gauges_.pace() != Pace::kPunctual);
-    sessions_.set_pace(gauges_.pace());
-    sessions_.set_shortage(now, gauges_.is_overloaded()            ? Shortage::kOverloaded
-                                : policy_.has_time_for_newcomers() ? Shortage::kNone
-                                                                   : Shortage::kFullyBooked);
+    govern(now, lag);
     upstream_.review_beacons(now);
-    health_.review(now, cpu_.is_late() || gauges_.pace() == Pace::kCatchingUp);
+    health_.review(now, cpu_.is_late() || governor_.is_catching_up());
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);
       fetcher_.introduce(server, address);
@@ -292,22 +283,23 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       retire_at_ = std::min(retire_at_, now + kDrainGrace);
     }
     sessions_.set_cut_off(links_.count_up() == 0);
-    const Beacon::ShortOfTime who = short_of_time(now);
-    sessions_.set_peers_busy(who == Beacon::ShortOfTime::kItsPeersToo);
-    straggler_.review(now, std::max(links_.lateness(), upstream_.backlog(now)),
-                      who == Beacon::ShortOfTime::kThisNode && !links_.most_peers_are_late());
-    if (beacon_.serving() && straggler_.stands_aside(now)) ++counters_["stood_aside"];
-    beacon_.announce(now, links_.count_up(), now >= retire_at_ || straggler_.stands_aside(now),
-                     who);
+    if (beacon_.serving() && governor_.stands_aside(now)) ++counters_["stood_aside"];
+    beacon_.announce(now, links_.count_up(), now >= retire_at_, governor_);
     if (flash_) flash_->review(now);
     // After a hold-up, film that has fallen due looks spare until the sender has had its turn.
     if (lag < to_duration(sharing::kLead) / 2 && !links_.awaits_verdict()) buffer_.tidy(now);
   }
 
-  Beacon::ShortOfTime short_of_time(Time now) const {
-    if (gauges_.pace() == Pace::kPunctual) return Beacon::ShortOfTime::kNobody;
-    return policy_.peers_have_time(now) ? Beacon::ShortOfTime::kThisNode
-                                        : Beacon::ShortOfTime::kItsPeersToo;
+  void govern(Time now, Duration lag) {
+    // Late servers have the film in their queues, just as a late node has.
+    gauges_.review(now, lag, std::max(links_.lateness(), links_.lateness_of_most_peers()));
+    const Duration behind = std::max(links_.lateness(), upstream_.backlog(now));
+    governor_.compare(
+        now, {.fully_booked = !policy_.has_time_for_newcomers(),
+              .peers_have_time = policy_.peers_have_time(now),
+              .late_alone = behind >= transport::Link::kTimeout && !links_.most_peers_are_late()});
+    supply_.set_late(now, governor_.is_short_of_time());
+    sessions_.obey(now, governor_);
   }
 
   void answer(Time now, const auth::Caller& caller, const wire::FromBox& message) {
@@ -381,6 +373,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   wire::Network& network_;
   transport::Counters counters_;
   transport::CpuMeter cpu_;
+  capacity::Governor governor_;
   RegistryClient registry_;
   Upstream upstream_;
   transport::Links links_;
@@ -397,7 +390,6 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   Sessions sessions_;
   Gauges gauges_;
   Beacon beacon_;
-  Straggler straggler_;
 
   Time now_ = kNever;
   Time beat_at_{};

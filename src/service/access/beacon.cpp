@@ -11,11 +11,12 @@ constexpr Duration kSettle = std::chrono::milliseconds(300);
 
 }  // namespace
 
-void Beacon::announce(Time now, std::size_t servers_up, bool retired, ShortOfTime short_of_time) {
+void Beacon::announce(Time now, std::size_t servers_up, bool retired,
+                      const capacity::Governor& governor) {
   const std::size_t servers = directory_.servers.size();
   warm_at_ = std::min(warm_at_, now + warm_up_);
   // Losing the only server says nothing against this node, and no other would do better.
-  if (retired || (servers_up == 0 && servers != 1)) {
+  if (retired || governor.stands_aside(now) || (servers_up == 0 && servers != 1)) {
     restart();
   } else if (servers_up > 0 && !serving()) {
     reached_at_ = std::min(reached_at_, now);
@@ -28,8 +29,8 @@ void Beacon::announce(Time now, std::size_t servers_up, bool retired, ShortOfTim
   wire::Beacon beacon;
   beacon.set_node(raw(node_));
   beacon.set_serving(serving());
-  beacon.set_busy(short_of_time != ShortOfTime::kNobody);
-  beacon.set_peers_busy(short_of_time == ShortOfTime::kItsPeersToo);
+  beacon.set_busy(governor.is_short_of_time());
+  beacon.set_peers_busy(governor.peers_are_short_too());
   for (const AccessId peer : lost_.list(now)) {
     const auto entry = directory_.access_nodes.find(peer);
     const bool in_hub =

@@ -3,23 +3,22 @@
 #include "base/core/directory.h"
 #include "protocol/wire/network.h"
 #include "service/access/lost_peers.h"
+#include "service/capacity/governor.h"
 
 namespace kvod::access {
 
 // Decides whether the node is fit to serve, and tells the neighborhood.
 class Beacon {
  public:
-  static constexpr Duration kPeriod = std::chrono::milliseconds(50);
+  static constexpr Duration kPeriod = capacity::Governor::kBeat;
 
   // It does not serve for its first `warm_up`.
   Beacon(AccessId node, const Directory& directory, const LostPeers& lost, wire::Network& network,
          Duration warm_up)
       : node_(node), directory_(directory), lost_(lost), network_(network), warm_up_(warm_up) {}
 
-  enum class ShortOfTime : std::uint8_t { kNobody, kThisNode, kItsPeersToo };
-
   // `retired`: it has drained.
-  void announce(Time now, std::size_t servers_up, bool retired, ShortOfTime short_of_time);
+  void announce(Time now, std::size_t servers_up, bool retired, const capacity::Governor& governor);
   // Back to starting, as after a pause.
   void restart() {
     reached_at_ = kNever;

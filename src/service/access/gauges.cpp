@@ -1,14 +1,7 @@
 #include "service/access/gauges.h"
 
-#include "service/access/beacon.h"
-
 namespace kvod::access {
 namespace {
-
-using namespace std::chrono_literals;
-
-// Through a shortage no longer than this, newcomers wait their turn, and are not refused.
-constexpr Duration kHiccup = 1s;
 
 // What a late node may lease beyond what it has, for each viewer. Alone, it must start its starved
 // boxes before they starve again. In a hub they flee, and each flight is a start at a peer.
@@ -36,13 +29,14 @@ sharing::AccessLimits limits_of(const Config& config, const Directory& directory
 
 Gauges::Gauges(const Config& config, const Directory& directory, const Sessions& sessions,
                Boxes& boxes, transport::Sender& sender, sharing::AccessPolicy& policy,
-               transport::CpuMeter& cpu)
+               transport::CpuMeter& cpu, capacity::Governor& governor)
     : config_(config),
       directory_(directory),
       sessions_(sessions),
       sender_(sender),
       policy_(policy),
       cpu_(cpu),
+      governor_(governor),
       link_(config.streams, EchoPanel::kQuorum, EchoPanel::kMembers),
       panel_(sessions.table(), sender, boxes, link_, config.seed),
       limits_(limits_of(config, directory)) {}
@@ -64,8 +58,6 @@ void Gauges::note_strain(Time now, double strain) {
        .rushed = figures.rushed});
 }
 
-bool Gauges::is_overloaded() const { return pace_ == Pace::kBusy && short_for_ >= kHiccup; }
-
 capacity::Allowance allowance_when_spent(Rate lasting, std::size_t sessions, std::size_t peers) {
   const auto viewers = static_cast<double>(sessions);
   return {.reserved = lasting + (peers == 0 ? kMoreStreamsAlone * viewers : Rate{}),
@@ -73,7 +65,7 @@ capacity::Allowance allowance_when_spent(Rate lasting, std::size_t sessions, std
 }
 
 capacity::Allowance Gauges::allowance(Time now) const {
-  if (!cpu_.is_late() || !processors_.is_spent()) return {};
+  if (!governor_.holds_starts()) return {};
   return allowance_when_spent(lasting_of(policy_.figures(now)), sessions_.size(),
                               limits_.peers.size());
 }
@@ -89,15 +81,6 @@ Findings Gauges::findings() const {
   return {link_.finding(), processors_.finding()};
 }
 
-Pace Gauges::judge_pace(Time now, Duration lateness) const {
-  // After so long a hold-up, boxes have begun to ask whether the node is alive.
-  constexpr Duration kNoticed = std::chrono::milliseconds(100);
-  if (cpu_.is_limited() || processors_.is_spent()) return Pace::kBusy;
-  const bool held_up = lateness >= kNoticed || now < catches_up_until_;
-  return held_up && sessions_.size() >= transport::CpuMeter::kCrowd ? Pace::kCatchingUp
-                                                                    : Pace::kPunctual;
-}
-
 void Gauges::review(Time now, Duration lag, Duration lateness) {
   recall_findings(now);
   panel_.recruit();
@@ -109,21 +92,24 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
     cpu_.lower({limits_.streams, policy_.figures(now).free_in_fair_share, sessions_.size(),
                 policy_.peers_have_time(now), processors_.is_spent()});
   }
-  // One long hold-up counts for little, since it is over.
-  const Duration beat = Beacon::kPeriod + std::clamp<Duration>(lag, 0ms, 2 * Beacon::kPeriod);
-  const bool is_short = cpu_.is_late() || processors_.is_strained();
-  short_for_ = std::clamp<Duration>(short_for_ + (is_short ? beat : -beat / 2), 0s, 2 * kHiccup);
-  pace_ = judge_pace(now, lateness);
+  governor_.review(now, {.lag = lag,
+                         .held_up = lateness,
+                         .crowd = sessions_.size() >= transport::CpuMeter::kCrowd,
+                         .late = cpu_.is_late(),
+                         .limited = cpu_.is_limited(),
+                         .strained = processors_.is_strained(),
+                         .spent = processors_.is_spent()});
   const capacity::Allowance allowance = this->allowance(now);
   orders.padding = std::min({orders.padding, processors_.capacity(), allowance.with_starts});
   // The sender keeps the link's pace, since a late node must send much in each of its few turns.
   sender_.follow(orders);
+  sender_.ration(governor_.rations_film(now));
   sharing::AccessLimits limits = limits_of(config_, directory_);
   limits.streams = std::min(orders.capacity, cpu_.capacity());
   limits.impairment = std::max(Rate{}, config_.streams - limits.streams);
   limits.processors = processors_.capacity();
   limits.allowance = allowance;
-  limits.short_of_time = pace_ != Pace::kPunctual;
+  limits.short_of_time = governor_.is_short_of_time();
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

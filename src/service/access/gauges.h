@@ -2,7 +2,7 @@
 
 #include "protocol/transport/measure/cpu_meter.h"
 #include "service/access/echo_panel.h"
-#include "service/access/pace.h"
+#include "service/capacity/governor.h"
 #include "service/capacity/processor_meter.h"
 
 namespace kvod::access {
@@ -16,18 +16,14 @@ capacity::Allowance allowance_when_spent(Rate lasting, std::size_t sessions, std
 class Gauges {
  public:
   Gauges(const Config& config, const Directory& directory, const Sessions& sessions, Boxes& boxes,
-         transport::Sender& sender, sharing::AccessPolicy& policy, transport::CpuMeter& cpu);
+         transport::Sender& sender, sharing::AccessPolicy& policy, transport::CpuMeter& cpu,
+         capacity::Governor& governor);
 
   void set_budget(Rate streams);
   // Every 50 ms or so. `lag`: how long after its time this call has come.
-  // `lateness`: the longest that the node has lately been held up.
+  // `lateness`: the longest that the node, or most of its servers, have lately been held up.
   void review(Time now, Duration lag, Duration lateness);
-  // It counts as late until then, however punctual its timers are.
-  void catch_up_until(Time until) { catches_up_until_ = until; }
-  Pace pace() const { return pace_; }
   void note_strain(Time now, double strain);
-  // It has not kept up for longer than a hiccup lasts, so it takes no newcomer and no homecoming.
-  bool is_overloaded() const;
   EchoPanel& panel() { return panel_; }
   const EchoPanel& panel() const { return panel_; }
 
@@ -40,7 +36,6 @@ class Gauges {
  private:
   void recall_findings(Time now);
   capacity::Allowance allowance(Time now) const;
-  Pace judge_pace(Time now, Duration lateness) const;
 
   Config config_;
   const Directory& directory_;
@@ -48,13 +43,11 @@ class Gauges {
   transport::Sender& sender_;
   sharing::AccessPolicy& policy_;
   transport::CpuMeter& cpu_;
+  capacity::Governor& governor_;
   capacity::ProcessorMeter processors_;
   transport::LinkMeter link_;
   EchoPanel panel_;
   sharing::AccessLimits limits_;  // that policy was last given
-  Time catches_up_until_ = Time::min();
-  Pace pace_ = Pace::kPunctual;
-  Duration short_for_{};  // grows while it is late or spent, and shrinks otherwise
 };
 
 }  // namespace kvod::access

@@ -90,7 +90,7 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
     change_asset(now, *session, want);
   } else if (session != nullptr) {
     follow(now, *session, want);
-  } else if (want.starved() && pace_ != Pace::kPunctual) {
+  } else if (want.starved() && governor_.is_short_of_time()) {
     ++counters_["guests_put_off"];  // a move would cost both nodes time, and gain the box none
     turn_away(caller, want.session(), std::nullopt);
   } else {
@@ -98,14 +98,14 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
         !accepting || (want.homecoming() &&
                        (probation_.holds(now) || shuns_(title->id) || lacks_holders_(title->id)));
     const bool no_room =
-        shortage_ >= (want.homecoming() ? Shortage::kOverloaded : Shortage::kFullyBooked);
+        want.homecoming() ? !governor_.admits_homecomings() : !governor_.admits_newcomers();
     begin(now, caller, want, *title, shut ? Door::kShut : no_room ? Door::kBusy : Door::kOpen);
   }
 }
 
-void Sessions::set_shortage(Time now, Shortage shortage) {
-  shortage_ = shortage;
-  if (shortage != Shortage::kNone) admission_.waiting_room().note_shortage(now, size());
+void Sessions::obey(Time now, const capacity::Governor& governor) {
+  governor_ = governor;
+  if (!governor.admits_newcomers()) admission_.waiting_room().note_shortage(now, size());
 }
 
 // One that has been round them all is judged here, so a title that no node reaches is refused.
@@ -447,7 +447,7 @@ void Sessions::attend(Time now, Session& session) {
     }
     return close(now, session, Ending::kRefused);
   }
-  const Time expires = session.heard + (pace_ == Pace::kPunctual ? kSilence : kSilenceWhenBusy);
+  const Time expires = session.heard + (governor_.is_short_of_time() ? kSilenceWhenBusy : kSilence);
   if (now >= expires) {
     ++counters_["sessions_expired"];
     return close(now, session, Ending::kForgotten);
@@ -474,8 +474,8 @@ void Sessions::send_status(Time now, Session& session) {
                           (status.granted() < session.command && waits_in_vain(session)));
   status.set_wants_heard(session.wants_heard);
   status.set_out_of_touch(store_.stop_list().stale);
-  status.set_busy(pace_ != Pace::kPunctual);
-  status.set_peers_busy(peers_busy_);
+  status.set_busy(governor_.is_short_of_time());
+  status.set_peers_busy(governor_.peers_are_short_too());
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
   const bool owed = admitted && (session.lacks_credentials || !session.shows_grant);
@@ -490,7 +490,7 @@ void Sessions::send_status(Time now, Session& session) {
   if (const Title* title = session.is_live ? directory_.find(session.title) : nullptr) {
     describe_end(title->timeline.extent, status);
   }
-  const Time again = now + (pace_ == Pace::kPunctual ? kStatusRepeat : kStatusRepeatWhenBusy);
+  const Time again = now + (governor_.is_short_of_time() ? kStatusRepeatWhenBusy : kStatusRepeat);
   session.status_at = streams_.describe(now, session, status) ? kNever : again;
   boxes_.send(session.caller, message);
 }

@@ -3,12 +3,12 @@
 #include "service/access/admission_control.h"
 #include "service/access/entitlement.h"
 #include "service/access/hub.h"
-#include "service/access/pace.h"
 #include "service/access/probation.h"
 #include "service/access/refusal_log.h"
 #include "service/access/reporter.h"
 #include "service/access/session_streams.h"
 #include "service/access/session_table.h"
+#include "service/capacity/governor.h"
 
 namespace kvod::access {
 
@@ -53,12 +53,8 @@ class Sessions {
   void advance(Time now);
   Time deadline() const { return agenda_.next(); }
 
-  void set_pace(Pace pace) { pace_ = pace; }
-  void set_peers_busy(bool peers_busy) { peers_busy_ = peers_busy; }
-  // It takes no newcomer until it has caught up with the viewers that it has.
-  bool busy() const { return pace_ == Pace::kBusy; }
-  // It takes no newcomer, but boxes may still come home.
-  void set_shortage(Time now, Shortage shortage);
+  // At each beat.
+  void obey(Time now, const capacity::Governor& governor);
 
   SessionTable& table() { return table_; }
   const SessionTable& table() const { return table_; }
@@ -116,9 +112,7 @@ class Sessions {
   SessionTable table_;
   RefusalLog refusals_;
   std::map<const ServiceGroup*, Quality> quality_;
-  Pace pace_ = Pace::kPunctual;
-  bool peers_busy_ = false;
-  Shortage shortage_ = Shortage::kNone;
+  capacity::Governor governor_;  // as it stood at the last beat
   bool cut_off_ = false;
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
   std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };

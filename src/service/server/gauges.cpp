@@ -1,6 +1,14 @@
 #include "service/server/gauges.h"
 
 namespace kvod::server {
+namespace {
+
+// Newcomers leave this share of a server's time to controls, and to catching up after a hold-up.
+constexpr double kTimeKeptFree = 0.1;
+
+std::size_t streams_in(Rate rate) { return static_cast<std::size_t>(to_streams(rate)); }
+
+}  // namespace
 
 Gauges::Gauges(const transport::Hop& hop, const Directory& directory, transport::Sender& sender,
                sharing::ServerPolicy& policy, DiskMeter& disk)
@@ -23,6 +31,29 @@ void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Li
   link_.hear_echo(now, echo.sent_at, echo.delay, delays_[node]);
 }
 
+void Gauges::note_strain(Time now, double strain) {
+  const Rate reserved = policy_.load().reserved;
+  processors_.note(now, strain,
+                   {.work = reserved, .viewers = streams_in(reserved), .late = cpu_.is_late()});
+}
+
+void Gauges::govern(Time now, Duration lag) {
+  const Rate lasting = policy_.load().lasting;
+  const bool crowd = streams_in(lasting) >= transport::CpuMeter::kCrowd;
+  if (crowd && lag >= to_duration(sharing::kLead)) governor_.stood_still(now, lag);
+  governor_.review(now, {.lag = lag,
+                         .crowd = crowd,
+                         .late = cpu_.is_late(),
+                         .limited = cpu_.is_limited(),
+                         .strained = processors_.is_strained(),
+                         .spent = crowd && processors_.is_spent()});
+  // If another server fails, this one takes its part of that one's streams.
+  const auto servers = static_cast<double>(directory_.servers.size());
+  const Rate after_a_failure = servers > 1 ? lasting * servers / (servers - 1) : lasting;
+  governor_.compare(now, {.fully_booked = crowd && after_a_failure > (1 - kTimeKeptFree) *
+                                                                         processors_.capacity()});
+}
+
 void Gauges::advance(Time now, Duration lag, const transport::Links& links) {
   const transport::LinkMeter::Orders orders =
       link_.advance(now, sender_.link_use(), delays_.size());
@@ -32,15 +63,17 @@ void Gauges::advance(Time now, Duration lag, const transport::Links& links) {
   if (cpu_.is_late()) {
     const sharing::Load load = policy_.load();
     // Servers do not hear each other. If the access nodes are late too, so are the other servers.
-    cpu_.lower({load.capacity, load.for_newcomers,
-                static_cast<std::size_t>(to_streams(load.reserved)),
+    cpu_.lower({load.capacity, policy_.unbooked(), streams_in(load.reserved),
                 directory_.servers.size() > 1 && !links.most_peers_are_late()});
   }
+  govern(now, lag);
   sender_.follow(orders);
+  sender_.ration(governor_.rations_film(now));
   const Rate streams =
       std::min({orders.capacity, cpu_.capacity(), from_streams(disk_.capacity() / stream_bytes_)});
   const sharing::ServerLimits limits{streams, static_cast<int>(directory_.servers.size()),
-                                     std::max(Rate{}, budget_ - streams)};
+                                     std::max(Rate{}, budget_ - streams),
+                                     governor_.admits_newcomers()};
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

@@ -5,6 +5,8 @@
 #include "protocol/transport/link/links.h"
 #include "protocol/transport/measure/cpu_meter.h"
 #include "protocol/transport/send/sender.h"
+#include "service/capacity/governor.h"
+#include "service/capacity/processor_meter.h"
 #include "service/server/disk_meter.h"
 #include "service/sharing/server_policy.h"
 
@@ -20,6 +22,7 @@ class Gauges {
   void set_budget(Rate streams);
   void echoed(Time now, transport::Links::PeerId node, const transport::Link::Echo& echo);
   void forget(transport::Links::PeerId node) { delays_.erase(node); }
+  void note_strain(Time now, double strain);
   // `lag`: how long after its time this call has come.
   void advance(Time now, Duration lag, const transport::Links& links);
 
@@ -27,6 +30,8 @@ class Gauges {
   Troubles troubles() const;
 
  private:
+  void govern(Time now, Duration lag);
+
   const Directory& directory_;
   transport::Sender& sender_;
   sharing::ServerPolicy& policy_;
@@ -35,6 +40,8 @@ class Gauges {
   Rate budget_;
   transport::LinkMeter link_;
   transport::CpuMeter cpu_;
+  capacity::ProcessorMeter processors_;
+  capacity::Governor governor_;
   std::map<transport::Links::PeerId, transport::UsualDelay> delays_;
   sharing::ServerLimits limits_;  // that policy was last given
 };

@@ -53,6 +53,8 @@ class Server final : public wire::Endpoint {
   // Asks the nodes to move their feeds to other servers. It is drained once nothing is reserved.
   void drain(Time now);
   void undrain();
+  // The share of the time since the last call for which the busiest thread ran or waited to.
+  void note_strain(Time now, double share);
 
   void set_budget(Rate streams);
 

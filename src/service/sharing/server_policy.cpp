@@ -322,6 +322,10 @@ Time ServerPolicy::deadline() const {
 
 Load ServerPolicy::load() const { return state_->admission_.load(); }
 
+Rate ServerPolicy::unbooked() const {
+  return std::max(Rate{}, state_->budget().free_for(Priority::kNewcomer));
+}
+
 std::size_t ServerPolicy::bookkeeping() const {
   return state_->schedule_.all().size() * sizeof(Stream) +
          state_->feeds_.size() * sizeof(Subscriber) +

@@ -9,8 +9,9 @@ namespace kvod::sharing {
 
 struct ServerLimits {
   Rate streams;
-  int servers = 1;  // in the cluster: admission keeps room for losing one
-  Rate impairment;  // the streams of its budget that it cannot carry for now
+  int servers = 1;               // in the cluster: admission keeps room for losing one
+  Rate impairment;               // the streams of its budget that it cannot carry for now
+  bool admits_newcomers = true;  // as far as its processor time goes
 
   bool operator==(const ServerLimits&) const = default;
 };
@@ -51,6 +52,8 @@ class ServerPolicy {
   Time deadline() const;
 
   Load load() const;
+  // What newcomers could lease, if there were processor time for them.
+  Rate unbooked() const;
   // Roughly the bytes that its records take. It walks them all.
   std::size_t bookkeeping() const;
   std::vector<StreamView> streams_of(TitleId title, Time now) const;

@@ -52,6 +52,8 @@ class Streams {
   // The viewer's picture goes on until its next can start, so what it is about to show is sent
   // first, even if its rides are dropped.
   virtual void finish_showing(Time /*now*/, RiderId /*viewer*/) {}
+  // The rider has no more use for blocks before this one, so those that are due are not sent.
+  virtual void skip_to(RiderId /*rider*/, BlockIndex /*block*/) {}
   // Ends all of a rider's rides at once, sent or not.
   virtual void drop(Time now, RiderId rider) = 0;
 

@@ -64,6 +64,7 @@ class Flow : public Timer {
   struct Place : Appointment {
     Flow* flow = nullptr;
     Tier tier{};
+    Time first_came = kNever;
   };
 
   explicit Flow(Address to) : to_(to) { place.flow = this; }
@@ -77,6 +78,8 @@ class Flow : public Timer {
   static constexpr int kPrefetchSteps = 3;
   virtual void prefetch(int step) const = 0;
   virtual Bid bid(Time now) = 0;
+  // The same, while the node has no time for all its flows.
+  virtual Bid bid_for_ration(Time now) { return bid(now); }
   // Hands over what it has just bid.
   virtual Trains take(const Turn& turn) = 0;
   // When that really left, which is later than its turn began if the thread was held up.

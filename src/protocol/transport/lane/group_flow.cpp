@@ -18,7 +18,8 @@ GroupFlow::GroupFlow(const Hop& hop, Outbox& outbox, const order::OpenGroup& ord
       load_(load),
       backlog_(order.id, order.course, outbox),
       play_(hop),
-      parity_lease_(hop) {}
+      parity_lease_(hop),
+      ration_(hop) {}
 
 void GroupFlow::add(const order::Add& order) {
   backlog_.add(order.blocks, order.purpose);
@@ -63,6 +64,16 @@ Bid GroupFlow::bid(Time now) {
   bid.shown_at = backlog_.course().shown_at(backlog_.first());
   bid.offer(now, film_->only_parity_left() ? parity_lease_ : play_.clock(now));
   return bid;
+}
+
+// A lease only keeps up, and a node that rations its film has no spare from which to catch up.
+Bid GroupFlow::bid_for_ration(Time now) {
+  Bid offer = bid(now);
+  if (!offer.ready || !hop_.to_boxes()) return offer;
+  ration_.set_rate(now, GroupLoad::kCatchUpSpeed * backlog_.course().rate);
+  if (ration_.credit_at() <= now) offer.lease = nullptr;
+  offer.offer(now, ration_, Tier::kStart);
+  return offer;
 }
 
 Trains GroupFlow::take(const Turn& turn) {

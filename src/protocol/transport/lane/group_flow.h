@@ -25,6 +25,7 @@ class GroupFlow final : public Flow {
 
   void prefetch(int step) const override;
   Bid bid(Time now) override;
+  Bid bid_for_ration(Time now) override;
   Trains take(const Turn& turn) override;
 
   Backlog& backlog() { return backlog_; }
@@ -50,6 +51,7 @@ class GroupFlow final : public Flow {
   ParityLevel parity_;
   PlayLease play_;
   LeaseClock parity_lease_;
+  LeaseClock ration_;
   double normal_bytes_per_s_ = 0;  // with parity
   Time scheduled_at_;              // when the next train would go if none had been held up
   Time pace_at_;

@@ -264,7 +264,10 @@ void Lane::obey(Time /*now*/, order::TrimAsk& order) {
   if (Client* client = find_client(order.id)) client->own.requests().trim(order.name, order.part);
 }
 
-void Lane::obey(Time /*now*/, order::Limits& order) { outlet_.set_limits(order); }
+void Lane::obey(Time /*now*/, order::Limits& order) {
+  outlet_.set_limits(order);
+  scheduler_.ration(order.rationed);
+}
 
 void Lane::obey(Time now, order::LimitServiceGroup& order) {
   ServiceGroupLimit& limit = service_groups_.try_emplace(order.id, hop_).first->second;

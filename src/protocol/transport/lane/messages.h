@@ -198,6 +198,7 @@ struct Limits {
   double padding = 0;  // it makes up what it sends to this, with packets for `nobody`
   Address nobody;
   double share = 1;
+  bool rationed = false;  // the node has too little processor time to send all that is leased
 
   bool operator==(const Limits&) const = default;
 };

@@ -22,11 +22,11 @@ void Scheduler::advance(Time now, Time meant_for) {
     const std::size_t room = outlet_.room(now);
     if (room == 0) return;
     Flow& flow = *next_in_line();
-    Bid bid = flow.bid(now);
+    Bid bid = bid_of(now, flow);
     // A lease may have ended while its flow waited.
     if (bid.ready && bid.tier <= flow.place.tier) {
       send({now, meant_for, room, now > outlet_.full_from()}, flow, bid);
-      bid = flow.bid(now);
+      bid = bid_of(now, flow);
     }
     line_up(now, flow, bid);
   }
@@ -43,7 +43,7 @@ void Scheduler::line_up_woken(Time now) {
     for (int step = 0; step < Flow::kPrefetchSteps; ++step) {
       for (const Flow* flow : flows) flow->prefetch(step);
     }
-    for (Flow* flow : flows) line_up(now, *flow, flow->bid(now));
+    for (Flow* flow : flows) line_up(now, *flow, bid_of(now, *flow));
   }
 }
 
@@ -60,14 +60,19 @@ Pressure Scheduler::pressure() const {
 }
 
 // Film that is overdue takes turns, so nobody gains by claiming to be further behind.
+Time Scheduler::rank_of(Time now, const Flow& flow, const Bid& bid) const {
+  if (bid.lease == nullptr) return std::clamp(bid.shown_at, now, now + kFurthestShowing);
+  return rationed_ && bid.tier == Tier::kLeased ? flow.place.first_came
+                                                : bid.lease->owed_since(now);
+}
+
 void Scheduler::line_up(Time now, Flow& flow, const Bid& bid) {
   const bool leased = bid.ready && bid.lease != nullptr;
   timers_.set(flow, leased ? kNever : std::max(bid.again, now + Duration(1)));
   if (!bid.ready) return flow.place.unlink();
-  const Time rank =
-      leased ? bid.lease->owed_since(now) : std::clamp(bid.shown_at, now, now + kFurthestShowing);
+  flow.place.first_came = std::min(flow.place.first_came, now);
   if (std::exchange(flow.place.tier, bid.tier) != bid.tier) flow.place.unlink();
-  queues_[raw(bid.tier)].put_no_later(flow.place, rank);
+  queues_[raw(bid.tier)].put_no_later(flow.place, rank_of(now, flow, bid));
 }
 
 Flow* Scheduler::next_in_line() {

@@ -71,6 +71,7 @@ class Link {
   bool carries(const wire::link::Frame& frame) const;
 
   void set_lateness(Duration own) { own_lateness_ = own; }
+  Duration peer_lateness() const { return peer_lateness_; }
   bool peer_is_late() const { return peer_lateness_ > Duration::zero(); }
   // How much longer than usual anything from the peer may take. Zero between punctual ends.
   Duration patience() const;

@@ -59,11 +59,15 @@ void Links::note_lag(Time now, Duration lag) {
   }
 }
 
-bool Links::most_peers_are_late() const {
-  const auto late = std::ranges::count_if(std::views::values(peers_), [](const Peer& peer) {
-    return peer.link.up() && peer.link.peer_is_late();
-  });
-  return 2 * static_cast<std::size_t>(late) > count_up_;
+Duration Links::lateness_of_most_peers() const {
+  std::vector<Duration> each;
+  for (const Peer& peer : std::views::values(peers_)) {
+    if (peer.link.up()) each.push_back(peer.link.peer_lateness());
+  }
+  if (each.empty()) return {};
+  const auto middle = each.begin() + (std::ssize(each) - 1) / 2;
+  std::ranges::nth_element(each, middle);
+  return *middle;
 }
 
 // A peer that is silent while half of all answer promptly is dead, or too slow to be of use.

@@ -68,7 +68,9 @@ class Links {
   Duration longest_unread() const { return longest_unread_; }
   Duration patience_with(PeerId peer) const { return peers_.at(peer).link.patience(); }
   // Then it is not this node alone that is short of time.
-  bool most_peers_are_late() const;
+  bool most_peers_are_late() const { return lateness_of_most_peers() > Duration::zero(); }
+  // More than half of the peers that are up have been held up for at least so long.
+  Duration lateness_of_most_peers() const;
   std::size_t count_up() const { return count_up_; }
   Address address_of(PeerId peer) const { return peers_.at(peer).address; }
   Seconds offset_of(PeerId peer) const;

@@ -29,9 +29,10 @@ void Consignment::add(const BlockSet& blocks, std::optional<order::Grant> grant,
   depot_.timers_.fire_soon(*this);
 }
 
-void Consignment::skip_first() {
-  depot_.lanes.post(id_.lane, order::Skip{id_, first() + 1});
-  forget({first(), first() + 1});
+void Consignment::skip_to(BlockIndex block) {
+  if (empty() || block <= first()) return;
+  depot_.lanes.post(id_.lane, order::Skip{id_, block});
+  forget({first(), block});
 }
 
 void Consignment::prefetch() const {

@@ -17,7 +17,9 @@ class Consignment : public Timer {
   ~Consignment() { depot_.consignments_.erase(id_.serial); }
 
   void add(const BlockSet& blocks, std::optional<order::Grant> grant, std::size_t hearers = 0);
-  void skip_first();
+  // Drops the blocks before this one.
+  void skip_to(BlockIndex block);
+  void skip_first() { skip_to(first() + 1); }
   void prefetch() const;  // what `hear` reads beside the consignment itself
   void hear(Time now, const report::Gone& gone);
   // Returns when to look again.

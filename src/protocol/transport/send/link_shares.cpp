@@ -40,6 +40,10 @@ void LinkShares::follow(const LinkMeter::Orders& orders) {
   set_limits(limits);
 }
 
+void LinkShares::ration(bool rationed) {
+  if (std::exchange(limits_.rationed, rationed) != rationed) tell_lanes();
+}
+
 // One lane counts all that the node has sent in the last second. Several cannot, so they go just
 // slowly enough for a second to hold their bursts too.
 void LinkShares::set_limits(order::Limits limits) {

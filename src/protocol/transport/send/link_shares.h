@@ -17,6 +17,8 @@ class LinkShares {
 
   void set_budget(Rate streams);
   void follow(const LinkMeter::Orders& orders);
+  void ration(bool rationed);
+  bool is_rationed() const { return limits_.rationed; }
 
   // A lease that is ended early stays booked for the moment that it had left.
   void book(LaneIndex lane, Rate rate, Time until = kNever);

@@ -122,6 +122,12 @@ void Sender::show(sharing::RiderId viewer, Phase picture) {
   if (Client* client = client_of(viewer)) client->receiver.show(picture);
 }
 
+void Sender::skip_to(sharing::RiderId id, BlockIndex block) {
+  const Rider* rider = find_rider(id);
+  if (rider == nullptr) return;
+  for (const Consignment* ride : rider->rides) depot_.consignment(ride->id())->skip_to(block);
+}
+
 ByteCount Sender::backlog(sharing::RiderId id) const {
   const Rider* rider = find_rider(id);
   return rider == nullptr ? ByteCount{} : rider->backlog();

@@ -39,6 +39,7 @@ class Sender final : public sharing::Streams {
   void ride(Time now, StreamId stream, sharing::RiderId rider, const BlockSet& blocks) override;
   void close(Time now, StreamId stream) override;
   void finish_showing(Time now, sharing::RiderId viewer) override;
+  void skip_to(sharing::RiderId rider, BlockIndex block) override;
   void drop(Time now, sharing::RiderId rider) override;
   void lease_start(Time now, sharing::RiderId rider, Rate rate, Time until) override;
   void lease_asks(Time now, sharing::RiderId rider, Rate rate) override;
@@ -64,6 +65,9 @@ class Sender final : public sharing::Streams {
   LinkMeter::Use link_use() const;
   void leave_room(Time now, double bytes) { shares_.leave_room(now, bytes); }
   void follow(const LinkMeter::Orders& orders);
+  // While there is too little processor time for all the film, it goes by its worth, and a server
+  // drops what has missed its picture.
+  void ration(bool rationed) { shares_.ration(rationed); }
   // An address that no stream will be given, if there is one left.
   std::optional<Address> reserve_group() { return surroundings_.groups.take(); }
 

@@ -28,6 +28,8 @@ constexpr Duration kGrace = 500ms;
 // No block that came from its source in time is still going out so long after the next fell due.
 constexpr Duration kArrears = 400ms;
 constexpr Duration kArrearsPoll = 100ms;
+// A block falls due a lead before it is shown, and its box stalls for as long again at most.
+constexpr Seconds kStaleAfter = 2 * sharing::kLead;
 // An advance walks all the riders, and in a storm some change in every tick. So a stream rests a
 // tick for so many of them, which keeps its walks to about a hundredth of the time.
 constexpr std::ptrdiff_t kRidersForATick = 200;
@@ -73,6 +75,7 @@ bool Stream::ride(Time now, Rider& rider, const BlockSet& blocks) {
   }
   Ride& ride = *seat->ride;
   if (is_new) {
+    ride.boarded_at = now;
     rider.rides.push_back(&ride.backlog);
     around_.depot.lanes.post(rider.lane, order::OpenRide{ride.backlog.id(), rider.id, course_});
   }
@@ -130,6 +133,7 @@ Stream::Outcome Stream::advance(Time now) {
   if (awaits_crowd(now)) return {again_ = now + kLookAgain};
   release_due(now);
   skip_what_nobody_can_use(now);
+  if (is_rationed_at_server()) skip_stale_backlogs(now);
   Outcome outcome{regroup(now)};
   if (is_in_arrears(now)) outcome.again = std::min(outcome.again, now + kArrearsPoll);
   look_ahead(now);
@@ -262,6 +266,23 @@ void Stream::skip_what_nobody_can_use(Time now) {
   }
 }
 
+bool Stream::is_rationed_at_server() const {
+  return around_.shares.is_rationed() && !around_.hop.to_boxes();
+}
+
+// A server knows no picture, and would send its oldest film first for ever. A ride goes on from the
+// newest block, since only that gives its viewers a lead again.
+void Stream::skip_stale_backlogs(Time now) {
+  if (course_.phase == Phase::already()) return;
+  for (Ride& ride : rides()) {
+    if (ride.backlog.empty() || ride.backlog.first() >= head_ - 1) continue;
+    const Time waits_since = std::max(ride.boarded_at, course_.due_at(ride.backlog.first()));
+    if (now < waits_since + to_duration(kStaleAfter)) continue;
+    ++around_.depot.counters["backlogs_stale"];
+    ride.backlog.skip_to(head_ - 1);
+  }
+}
+
 bool Stream::awaits_crowd(Time now) const {
   const Time due = course_.due_at(head_);
   if (!group_ || now < due || now >= due + kCrowdWait) return false;
@@ -276,7 +297,11 @@ bool Stream::awaits_crowd(Time now) const {
 void Stream::look_ahead(Time now) {
   const BlockIndex until = coming(now).until;
   for (BlockIndex block = std::max(head_, expected_until_); block < until; ++block) {
-    const auto wants = [block](const Ride& ride) { return ride.wanted.contains(block); };
+    // What is read ahead for a ride that is behind would be dropped unsent, and read again.
+    const auto wants = [&](const Ride& ride) {
+      return ride.wanted.contains(block) &&
+             (!is_rationed_at_server() || ride.backlog.blocks().size() <= 1);
+    };
     if (std::ranges::none_of(rides(), wants)) continue;
     around_.depot.source.expect(now, course_.name_of(block));
     expected_until_ = block + 1;

@@ -74,6 +74,7 @@ class Stream : public Timer {
     BlockSet wanted;  // as policy last said
     BlockSet had;     // what fell due under its earlier words
     Consignment backlog;
+    Time boarded_at;
 
     Receiver::Version joined_in = 0;  // 0: not in the group
     Time joined_at;
@@ -116,6 +117,8 @@ class Stream : public Timer {
   void choose_trains(Time now);
   bool is_in_arrears(Time now) const;
   void skip_what_nobody_can_use(Time now);
+  bool is_rationed_at_server() const;
+  void skip_stale_backlogs(Time now);
   bool awaits_group(const Ride& ride) const;
   void seat(Time now, Ride& ride, bool member);
 

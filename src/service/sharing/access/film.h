@@ -131,6 +131,7 @@ struct Viewer {
   bool has_pressed = false;    // at this node
   bool shows = false;          // its box has said that the picture plays under that command
   Seconds may_gain = 0;        // how far its box may yet claim to be ahead
+  FrameIndex started_at = 0;   // as its granted command asked
   Seconds may_have_stood = 0;  // with its node, since its box last said where its picture is
 
   bool plays() const { return mode == Mode::kPlay; }

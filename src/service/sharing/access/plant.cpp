@@ -81,8 +81,11 @@ Rate Plant::free_for_controls() const {
 
 bool Plant::has_time_to_start() const {
   const Rate starting = budget_.starting();
-  return starting == Rate{} || capacity::work_of(reservations_.viewers(), budget_.reserved(),
-                                                 starting) < limits_.processors;
+  if (starting == Rate{}) return true;
+  // The measure of the processors stands still while timers are late, so it cannot be the judge.
+  if (limits_.allowance != capacity::Allowance{}) return false;
+  return capacity::work_of(reservations_.viewers(), budget_.reserved(), starting) <
+         limits_.processors;
 }
 
 Rate Plant::free_in_fair_share(Priority priority) const {

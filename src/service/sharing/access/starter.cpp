@@ -405,6 +405,7 @@ void Starter::conclude(Viewer& viewer, Mode mode, Phase picture, Time now) {
   // A box starts its picture a moment after its grant, and its first report may not allow for that.
   constexpr Seconds kMayGain = 1;
   viewer.command = viewer.request->command.number;
+  viewer.started_at = viewer.request->command.frame;
   viewer.may_gain = kMayGain;
   viewer.may_have_stood = 0;
   viewer.shows = false;

@@ -129,11 +129,20 @@ bool AccessPolicy::State::rides_on(Time now, Viewer& viewer, const Command& comm
   const bool stopped_with_node = command.ends_outage && viewer.may_have_stood > 0;
   // It may have stood for as long again, while it waited to be heard.
   const Seconds most_behind = 2 * (viewer.may_have_stood + kLead);
-  if (command.mode != Mode::kPlay || !(command.renews || stopped_with_node) ||
+  // A box whose start has not come soon after its grant asks for the same place again.
+  const bool asks_again = !viewer.shows && !command.renews && !command.ends_outage &&
+                          command.frame == viewer.started_at;
+  if (command.mode != Mode::kPlay || !(command.renews || stopped_with_node || asks_again) ||
       behind < -kWorthCorrecting || behind > most_behind) {
     return false;
   }
   correct(now, viewer, command.frame);
+  viewer.shows = !asks_again;
+  if (command.renews) {
+    // A box in a gap counts as in hand all that would now come too late for it.
+    const BlockIndex shown = viewer.film->timeline.block_of(command.frame);
+    plant_.transport().skip_to(rider_of(viewer.id), command.in_hand.first_absent(shown));
+  }
   viewer.command = command.number;
   effects_.granted(now, viewer.id, viewer.command);
   return true;

@@ -96,7 +96,9 @@ std::optional<Denied::Reason> Admission::objection(
   const bool crowds_out = scale > 1 && takes_more &&
                           budget_.free_for(priority) < (scale - 1) * (budget_.reserved() - before);
   std::optional<Denied::Reason> reason;
-  if (crowds_out || !budget_.admits(priority, before)) {
+  const bool lacks_time =
+      priority == Priority::kNewcomer && takes_more && !limits_.admits_newcomers;
+  if (crowds_out || lacks_time || !budget_.admits(priority, before)) {
     reason = Denied::Reason::kFull;
   } else if (budget_.is_overdrawn() || yields_to_guests ||
              (start && (!budget_.can_start({scale * start->least, start->most}) ||
@@ -200,7 +202,7 @@ Load Admission::load() const {
   const Rate for_newcomers = budget_.free_for(Priority::kNewcomer);
   return {.reserved = budget_.reserved() + budget_.starting(),
           .capacity = budget_.streams(),
-          .for_newcomers = std::max(Rate{}, for_newcomers),
+          .for_newcomers = limits_.admits_newcomers ? std::max(Rate{}, for_newcomers) : Rate{},
           .waiting = waiting_,
           .lasting = budget_.reserved(),
           .free = for_newcomers + budget_.kept_for_failure() + limits_.impairment,

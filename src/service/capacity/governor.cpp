@@ -1,0 +1,59 @@
+#include "service/capacity/governor.h"
+
+#include <algorithm>
+
+namespace kvod::capacity {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Through a shortage no longer than this, newcomers wait their turn, and are not refused.
+constexpr Duration kHiccup = 1s;
+// After so long a hold-up, boxes have begun to ask whether the node is alive.
+constexpr Duration kNoticed = 100ms;
+// With a third of its time to spare, a node takes so many times a pause to send what fell due in
+// it.
+constexpr int kCatchUpInPauses = 2;
+// The first boxes to leave make this node punctual and its peers busy. The others must still go,
+// since their film is already overdue.
+constexpr Duration kTimeToLeave = 1s;
+// If all were held up together, their links have said so by then.
+constexpr Duration kTimeToHearOthers = 600ms;
+
+}  // namespace
+
+void Governor::review(Time now, const Signs& signs) {
+  signs_ = signs;
+  // One long hold-up counts for little, since it is over.
+  const Duration beat = kBeat + std::clamp<Duration>(signs.lag, 0ms, 2 * kBeat);
+  const bool is_short = signs.late || signs.strained;
+  short_for_ = std::clamp<Duration>(short_for_ + (is_short ? beat : -beat / 2), 0s, 2 * kHiccup);
+  pace_ = judge(now);
+}
+
+Governor::Pace Governor::judge(Time now) const {
+  if (signs_.limited || signs_.spent) {
+    return short_for_ >= kHiccup ? Pace::kOverloaded : Pace::kBusy;
+  }
+  const bool held_up = signs_.held_up >= kNoticed || now < catches_up_until_;
+  return held_up && signs_.crowd ? Pace::kCatchingUp : Pace::kPunctual;
+}
+
+void Governor::compare(Time now, const Neighbors& neighbors) {
+  neighbors_ = neighbors;
+  const bool straggles = is_short_of_time() && neighbors.peers_have_time && neighbors.late_alone;
+  straggles_since_ = straggles ? std::min(straggles_since_, now) : kNever;
+  if (straggles_since_ <= now - kTimeToHearOthers) aside_until_ = now + kTimeToLeave;
+}
+
+void Governor::stood_still(Time now, Duration pause) {
+  catches_up_until_ = now + kCatchUpInPauses * pause;
+}
+
+// The boxes' leads cover a hiccup, if all share it. After a standstill they wait for all their
+// film.
+bool Governor::rations_film(Time now) const {
+  return pace_ == Pace::kOverloaded && signs_.limited && now >= catches_up_until_;
+}
+
+}  // namespace kvod::capacity
