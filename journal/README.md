@@ -146,6 +146,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [25,000 saves a second in one store](store-at-a-million-homes.md)
 - [Nodes follow the catalog by its changes](a-catalog-by-its-changes.md)
 - [A catalog that outlives the store](a-catalog-that-outlives-the-store.md)
+- [What grows with use, and what bounds it](what-grows-with-use.md)
 - [A version for each title](a-version-for-each-title.md)
 - [Saves are ordered by when the viewer acted](saves-by-date.md)
 - [Every answer is the word of two members](store-second-word.md)

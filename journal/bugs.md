@@ -162,6 +162,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [A lone node refused viewers for repair that could never be needed](bug-lone-node-keeps-too-much-for-repair.md)
 - [A box crashed if its only node was listed under two ids](bug-lone-node-listed-twice.md)
 - [One stream of a long film counted as many](bug-long-film-counted-many-times.md)
+- [One film's long history stopped every restore](bug-long-history-stops-a-restore.md)
 - [Newcomers took the servers from viewers who paused for long](bug-long-pause-loses-its-server.md)
 - [A path's record of losses never faded](bug-loss-record-never-faded.md)
 - [Loss that a whole stream shares was repaired box by box](bug-loss-that-a-whole-stream-shares.md)

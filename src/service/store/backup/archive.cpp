@@ -9,6 +9,7 @@
 #include "base/core/error.h"
 #include "base/os/durable.h"
 #include "base/os/write_error.h"
+#include "service/store/etcd/requests.h"
 
 namespace kvod::store {
 namespace {
@@ -18,7 +19,6 @@ using Length = boost::endian::little_uint32_t;
 
 constexpr std::string_view kMagic = "KVODBAK";
 constexpr char kVersion = 1;  // of the layout; each value has its own
-constexpr std::uint32_t kMaxFieldBytes = 1 << 20;
 
 void begin(crypto_generichash_state& digest) {
   crypto_generichash_init(&digest, nullptr, 0, crypto_generichash_BYTES);
@@ -61,7 +61,7 @@ class Reader {
   std::string read_field() {
     Length length;
     std::memcpy(length.data(), read(sizeof length).data(), sizeof length);
-    if (length > kMaxFieldBytes) damaged("an entry has an impossible length");
+    if (length > kMaxValueBytes) damaged("an entry has an impossible length");
     return read(length);
   }
 
@@ -116,6 +116,7 @@ ArchiveWriter::ArchiveWriter(fs::path path)
 ArchiveWriter::~ArchiveWriter() { unlink(draft_.c_str()); }
 
 void ArchiveWriter::add(std::string_view key, std::string_view value) {
+  if (value.size() > kMaxValueBytes) throw Error("{} is too large to be restored", key);
   write_field(key);
   write_field(value);
 }

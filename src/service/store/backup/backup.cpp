@@ -154,7 +154,7 @@ Restored restore_catalog(Client& client, CatalogState catalog,
   restored.changes = merge(catalog, newer);
   raise_catalog_to(client, catalog, writes);
   // An offer that has come since stays, for the next restore.
-  for (const std::string& key : offers.keys) writes.add(erase(one_key(key)), 0);
+  for (const std::string& key : offers.keys) writes.add(erase(one_key(key)));
   writes.flush();
   return restored;
 }
@@ -276,12 +276,11 @@ Restored restore(const StoreConfig& config, const fs::path& file,
     if (key.starts_with(keys::kOrders)) {
       merge_orders(client, SubscriberId{keys::id_in(key)}, decode_orders(value));
     } else if (keys::is_pack(key)) {
-      rest.add(put_if_absent(key, value), value.size(),
-               [&, pack = Entry{key, value}](const Json& result) {
-                 if (!held(result)) merge_pack(client, pack, rest);
-               });
+      rest.add(put_if_absent(key, value), [&, pack = Entry{key, value}](const Json& result) {
+        if (!held(result)) merge_pack(client, pack, rest);
+      });
     } else if (!is_of_the_catalog(key)) {
-      rest.add(put_if_absent(key, value), value.size());
+      rest.add(put_if_absent(key, value));
     } else {
       catalog.emplace(key, value);
     }

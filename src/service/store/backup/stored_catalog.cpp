@@ -52,8 +52,7 @@ bool erase_stale_index(const Snapshot& stored, const CatalogState& wanted, Batch
   for (const auto& [key, owner] : stored.index) {
     if (has_entry(index, key, owner)) continue;
     batches.add(when({stored.unchanged(key), stored.unchanged(keys::film(decode_name(owner)))},
-                     {erase(one_key(key))}),
-                0);
+                     {erase(one_key(key))}));
     any = true;
   }
   return any;
@@ -65,39 +64,46 @@ bool write_purges(const Snapshot& stored, const CatalogState& wanted, Batches& b
   for (const TitleId id : wanted.purged) {
     if (stored.catalog.purged.contains(id)) continue;
     batches.add(
-        when({}, {put(keys::purged(id), encode(id)), erase(keys_under(keys::attached_to(id)))}), 0);
+        when({}, {put(keys::purged(id), encode(id)), erase(keys_under(keys::attached_to(id)))}));
     any = true;
   }
   for (const auto& [film_key, film] : stored.catalog.films) {
     const std::string key = keys::film(film_key);
     if (wanted.films.contains(film_key) || !stored.entries.contains(key)) continue;
-    batches.add(when({stored.unchanged(key)}, {erase(one_key(key))}), 0);
+    batches.add(when({stored.unchanged(key)}, {erase(one_key(key))}));
     any = true;
   }
   return any;
 }
 
-// Likewise.
+// The index may take many transactions. The film comes in the last, so that an interruption leaves
+// the catalog plainly unfinished, and never leaves a film that commands cannot find.
+void write_film(const Snapshot& stored, const Film& film, const Entries& index, Batches& batches) {
+  const std::string film_key = keys::film(film.key);
+  // A film that is absent once more has had all its editions purged, so one stands for them all.
+  const std::vector as_it_was{stored.unchanged(film_key),
+                              stored.unchanged(keys::purged(film.latest().asset.id))};
+  std::vector<Json> conditions = as_it_was;
+  std::vector<Json> puts;
+  for (const auto& [key, owner] : index) {
+    if (conditions.size() == Batches::kMostNested) {
+      batches.add(when(std::exchange(conditions, as_it_was), std::exchange(puts, {})));
+    }
+    conditions.push_back(stored.unchanged(key));
+    puts.push_back(put(key, owner));
+  }
+  puts.push_back(put(film_key, encode(film)));
+  batches.add(when(std::move(conditions), std::move(puts)));
+}
+
+// Returns whether there was any.
 bool write_films(const Snapshot& stored, const CatalogState& wanted, Batches& batches) {
   bool any = false;
   for (const auto& [film_key, film] : wanted.films) {
     Entries missing = index_of(film);
     std::erase_if(missing, [&](const auto& entry) { return stored.index.contains(entry.first); });
-    const std::string value = encode(film);
-    if (missing.empty() && has_entry(stored.entries, keys::film(film_key), value)) continue;
-    missing.emplace(keys::film(film_key), value);
-    std::vector<Json> conditions;
-    std::vector<Json> puts;
-    std::size_t bytes = 0;
-    for (const auto& [key, content] : missing) {
-      conditions.push_back(stored.unchanged(key));
-      puts.push_back(put(key, content));
-      bytes += 2 * key.size() + content.size();
-    }
-    for (const auto& [id, edition] : film.editions) {
-      conditions.push_back(stored.unchanged(keys::purged(id)));
-    }
-    batches.add(when(std::move(conditions), std::move(puts)), bytes);
+    if (missing.empty() && has_entry(stored.entries, keys::film(film_key), encode(film))) continue;
+    write_film(stored, film, missing, batches);
     any = true;
   }
   return any;

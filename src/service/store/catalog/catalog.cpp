@@ -94,6 +94,35 @@ void require_no_rival(Catalog& catalog, const Film& before, const Film& film) {
   }
 }
 
+// New editions are refused long before the store's limit, so that the film can still be changed,
+// retired and purged.
+void require_room(const Film& before, const Film& film) {
+  const bool is_new_edition = film.editions.size() > before.editions.size();
+  if (encode(film).size() <= (is_new_edition ? Catalog::kMostHistoryBytes : kMaxValueBytes)) return;
+  throw Error(
+      "'{}' has the longest history that a film may have: purge its replaced editions, or retire "
+      "and purge the film and ingest it anew",
+      film.name.value);
+}
+
+// A film's whole index may be too large to go in one transaction, so a film that is about to be
+// erased first forgets its history in steps. Returns false once the rest fits.
+bool shed_history(Film& film) {
+  constexpr std::size_t kAtOnce = kMaxOperations / 8;  // an alias has two keys, and the others one
+  const auto shed = [](auto& all) {
+    if (all.size() <= kAtOnce) return false;
+    all.erase(all.begin(), std::next(all.begin(), kAtOnce));
+    return true;
+  };
+  if (Identity identity = film.identity.value; shed(identity.aliases)) {
+    film.identity.set(identity);
+    return true;
+  }
+  if (!shed(film.masters)) return shed(film.delivered_as);
+  film.masters.insert(film.latest().master);
+  return true;
+}
+
 }  // namespace
 
 // One change of one film, with whatever else must happen in the same step.
@@ -145,13 +174,11 @@ void Catalog::publish(std::span<const Title> titles, std::string_view required_k
     std::vector conditions(1, is_absent(keys::purged(title.id)));
     if (!required_key.empty()) conditions.push_back(exists(required_key));
     std::vector<Json> puts;
-    std::size_t bytes = 0;
     for (const auto& [key, value] : entries) {
       conditions.push_back(is_absent(key));
       puts.push_back(put(key, value));
-      bytes += 2 * key.size() + value.size();
     }
-    batches.add(when(conditions, puts), bytes, [this, film](const Json& result) {
+    batches.add(when(conditions, puts), [this, film](const Json& result) {
       if (held(result) || read_film(*client_, film.key) == film) return;
       require_no_rival(*this, {}, film);
       throw Error("the catalog already has this film, or has purged it");
@@ -205,6 +232,7 @@ bool Catalog::commit(Transaction& transaction, std::string_view poster) {
     require_no_rival(*this, before, film);
     const Date now = ask_date(config_, kTimeToLearnDate).value_or(date_now());
     film.date_changes(before, now.time_since_epoch().count());
+    require_room(before, film);
     const std::string key = keys::film(film.key);
     writes.push_back(film.editions.empty() ? erase(one_key(key)) : put(key, encode(film)));
     Entries stale = index_of(before);
@@ -316,7 +344,7 @@ std::vector<Film> Catalog::find_films(const std::vector<std::string>& names,
   std::vector<Film> films;
   Batches batches(*client_);
   for (const FilmKey key : found_keys) {
-    batches.add(get(one_key(keys::film(key))), 0, [&](const Json& result) {
+    batches.add(get(one_key(keys::film(key))), [&](const Json& result) {
       if (const std::optional<Entry> film = found(result)) {
         films.push_back(decode_film(film->value));
       }
@@ -402,8 +430,12 @@ void Catalog::purge(const Title& edition) {
     if (film.is_on_view() && film.current.value == edition.id) {
       throw Error("'{}' is on view: retire it first", film.name.value);
     }
+    if (!film.editions.contains(edition.id)) return;
+    if (film.editions.size() == 1 && shed_history(film)) {
+      commit(transaction, {});
+      continue;
+    }
     const auto erased = film.editions.extract(edition.id);
-    if (!erased) return;
     for (const Asset& asset : erased.mapped().assets()) {
       transaction.writes.push_back(mark_purged(asset.id));
     }

@@ -30,6 +30,8 @@ class Catalog {
   using Change = std::function<void(Film&)>;  // must be harmless twice
 
   static constexpr std::size_t kMaxNameBytes = 200;
+  // A film whose stored value would be larger takes no new edition.
+  static constexpr std::size_t kMostHistoryBytes = 1 << 20;
   static void check_name(const std::string& name);  // throws Error unless a film may have it
   static void check_id(const std::string& id);      // likewise, as is the next
   static void check_about(const About& about);

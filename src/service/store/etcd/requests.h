@@ -17,6 +17,9 @@ using Json = nlohmann::json;
 
 // What the members allow in one transaction. Each level of nesting counts against it.
 inline constexpr std::size_t kMaxOperations = 1024;
+inline constexpr std::size_t kMaxRequestBytes = 10 << 20;
+// A request has room for such a value twice, as a condition and as a write, and for a poster.
+inline constexpr std::size_t kMaxValueBytes = 4 << 20;
 
 struct Entry {
   std::string key;

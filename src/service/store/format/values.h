@@ -16,7 +16,7 @@ class MessageLite;
 namespace kvod::store {
 
 inline constexpr char kFormatVersion = 2;  // version 1 had no checksum, and is still read
-inline constexpr std::size_t kMostAttachmentBytes = 1'000'000;  // a backup's entries hold 1 MiB
+inline constexpr std::size_t kMostAttachmentBytes = 1'000'000;
 
 struct ServerEntry {
   Address address;

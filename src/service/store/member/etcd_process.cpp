@@ -52,6 +52,7 @@ std::vector<std::string> command_line(const StoreConfig& config, std::size_t ind
       "--pre-vote",
       "--backend-batch-limit=1000",
       fmt::format("--max-txn-ops={}", kMaxOperations),
+      fmt::format("--max-request-bytes={}", kMaxRequestBytes),
       // The guards order compactions. Each walks every key, and rests for 10 ms after each batch.
       // No save is applied during a batch, so a batch must be no longer than the rest.
       "--experimental-compaction-batch-limit=2000",

@@ -8,7 +8,7 @@
 namespace kvod::store {
 namespace {
 
-constexpr std::uint64_t kMaxRecordBytes = 16 << 20;  // ten times the largest request
+constexpr std::uint64_t kMaxRecordBytes = 16 << 20;  // more than the largest request
 constexpr std::uint64_t kFileBytes = 64'000'000;     // as etcd's own, so that it need not grow
 
 // A record follows its length, whose top byte says how much padding comes after the record.

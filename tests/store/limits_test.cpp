@@ -1,0 +1,110 @@
+// Whatever grows with use, at the size where it would no longer fit one request to etcd.
+#include "real_store.h"
+#include "service/store/backup/archive.h"
+#include "service/store/backup/backup.h"
+#include "service/store/backup/offers.h"
+#include "service/store/backup/stored_catalog.h"
+#include "service/store/catalog/catalog.h"
+#include "service/store/format/film_values.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/test_old_title.h"
+
+namespace kvod::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::ThrowsMessage;
+
+Entries entries_under(const RealStore& store, std::string_view prefix) {
+  Entries entries;
+  Client(store.config(), kPatience).scan(prefix, 0, [&](const Entry& entry) {
+    entries[entry.key] = entry.value;
+  });
+  return entries;
+}
+
+// Each came in a package of its own, and all but the last have been purged.
+Film replaced(std::size_t times) {
+  Film film = Film::of(make_title(1, "News"));
+  for (std::size_t number = 1; number <= times; ++number) {
+    film.masters.insert(number);
+    film.identity.value.aliases.push_back(fmt::format("package-{}", number));
+    film.delivered_as.insert(fmt::format("News at {}", number));
+  }
+  return decode_film(encode(film));
+}
+
+Film film_of_bytes(std::size_t bytes) {
+  Film film = replaced(0);
+  while (film.seen.size() * sizeof(std::uint64_t) < bytes) film.seen.insert(~film.seen.size());
+  return film;
+}
+
+class Limits : public testing::Test {
+ protected:
+  Limits() { store_.start_all(); }
+
+  void write_backup_of(const Film& film) {
+    ArchiveWriter archive(file_);
+    archive.add(keys::film(film.key), encode(film));
+    archive.finish();
+  }
+
+  RealStore store_{1};
+  Client client_{store_.config(), kPatience};
+  Catalog catalog_{store_.config(), kPatience};
+  std::filesystem::path file_ = store_.scratch("backup");
+};
+
+TEST_F(Limits, AFilmThatWasOftenReplacedComesBackFromAFileAndCanBePurged) {
+  const Film film = replaced(kMaxOperations + 1);
+  write_backup_of(film);
+  restore(store_.config(), file_, {});
+  EXPECT_TRUE(entries_under(store_, keys::kIndex) == index_of(film));
+  catalog_.purge(catalog_.retire("News"));
+  EXPECT_THAT(entries_under(store_, keys::kIndex), IsEmpty());
+  EXPECT_THAT(entries_under(store_, keys::kFilms), IsEmpty());
+}
+
+TEST_F(Limits, AFilmOfManyEditionsComesBackFromTheNodesAmongOthers) {
+  Film film = replaced(0);
+  Entries remembered;
+  for (std::uint64_t id = 2; id < kMaxOperations + 3; ++id) {
+    film.publish(Film::of(make_title(id << 32, "News")).latest());
+    const Film other = Film::of(make_title(id, fmt::format("Film {}", id)));
+    remembered[keys::film(other.key)] = encode(other);
+  }
+  remembered[keys::film(film.key)] = encode(film);
+  make_offer(client_, "server:0", remembered);
+  restore_from_nodes(store_.config(), {});
+  EXPECT_THAT(entries_under(store_, keys::kFilms), SizeIs(remembered.size()));
+  EXPECT_TRUE(std::ranges::includes(entries_under(store_, keys::kIndex), index_of(film)));
+}
+
+TEST_F(Limits, AFilmWithTheLongestHistoryTakesNoEditionButCanBeBackedUpAndRetired) {
+  const Film film = film_of_bytes(Catalog::kMostHistoryBytes + 100'000);
+  write_backup_of(film);
+  restore(store_.config(), file_, {});
+  const Edition next = Film::of(make_title(2, "News")).latest();
+  catalog_.announce(next.asset.id, "News");
+  EXPECT_THAT(
+      [&] { catalog_.introduce(next.asset.id, film.key, [&](Film& it) { it.publish(next); }, {}); },
+      ThrowsMessage<Error>(HasSubstr("history")));
+  EXPECT_EQ(back_up(store_.config(), file_).titles, 1);
+  EXPECT_EQ(verify_backup(file_).titles, 1);
+  catalog_.purge(catalog_.retire("News"));
+  EXPECT_THAT(entries_under(store_, keys::kFilms), IsEmpty());
+}
+
+TEST_F(Limits, ABackupIsCalledSoundOnlyIfItRestores) {
+  write_backup_of(film_of_bytes(kMaxValueBytes - 1000));
+  EXPECT_EQ(verify_backup(file_).titles, 1);
+  restore(store_.config(), file_, {});
+  catalog_.retire("News");
+  EXPECT_THROW(write_backup_of(film_of_bytes(kMaxValueBytes)), Error);
+}
+
+}  // namespace
+}  // namespace kvod::store
