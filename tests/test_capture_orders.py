@@ -67,7 +67,6 @@ def test_a_backup_from_before_the_start_and_an_extension_undoes_neither(cluster,
     assert_it_becomes_a_whole_film(cluster)
 
 
-@pytest.mark.xfail(raises=IndexError, reason="only the store and the recorders have an order")
 def test_an_order_outlasts_the_store_and_both_recorders_with_no_backup(cluster, feed):
     order(cluster, feed[1])
     with on_air(*feed, wraps_after_s=10):

@@ -37,6 +37,11 @@ void deal_feeds(const Wish& wish, const Recorders& recorders, std::span<const Or
         "each, so that no failure loses it",
         wanted);
   }
+  if (const Address first = FeedUrl::parse(urls.front()).address;
+      wanted > 1 && !first.is_multicast() && first.ip != 0 &&
+      first == FeedUrl::parse(urls.back()).address) {
+    throw UsageError("only one recorder can listen at {}: give each its own", first.to_string());
+  }
   std::map<std::uint32_t, int> busy;
   for (const Order& other : others) {
     for (const Order::Feed& feed : other.feeds()) busy[feed.recorder()] += overlap(order, other);
@@ -71,6 +76,20 @@ void refuse_a_taken_port(const Order& order, std::span<const Order> others) {
   }
 }
 
+// An order keeps the name that it was given, and `titles rename` changes only the catalog.
+std::vector<Order> under_present_names(std::vector<Order> orders, const store::StoreConfig& store) {
+  store::Catalog catalog(store);
+  for (Order& order : orders) {
+    if (!order.has_format()) continue;
+    std::optional<Title> title = catalog.find(TitleId{order.id()});
+    for (const std::uint64_t id : order.final_ids()) {
+      if (!title) title = catalog.find(TitleId{id});
+    }
+    if (title) order.set_name(title->name);
+  }
+  return orders;
+}
+
 }  // namespace
 
 Order draft_order(const Wish& wish, const Recorders& recorders, std::span<const Order> others,
@@ -100,51 +119,70 @@ Desk::Desk(const store::StoreConfig& store)
       now_(store::ask_date(store, std::chrono::seconds(3)).value_or(store::date_now())) {}
 
 std::vector<Order> Desk::list() {
-  return orders_.read([](const std::string& why) { throw Error("{}", why); });
+  return under_present_names(orders_.read([](const std::string& why) { throw Error("{}", why); }),
+                             store_);
 }
 
 Order Desk::order(const Wish& wish, const Recorders& recorders) {
-  Order order = draft_order(wish, recorders, list(), now_);
-  order.set_id(os::fresh_seed() | 1);
-  Key key;
-  ensure(RAND_bytes(key.data(), key.size()) == 1, "the system has randomness");
-  order.set_key(key.data(), key.size());
-  order.set_film_id(order.name());
   store::Catalog catalog(store_);
-  catalog.prepare_to_change();
-  if (catalog.find(order.name())) {
-    throw Error("the catalog already has a title named '{}'", order.name());
-  }
-  orders_.add(order);
-  return order;
+  return orders_.add_beside([&](const std::vector<Order>& others) {
+    Order order = draft_order(wish, recorders, under_present_names(others, store_), now_);
+    order.set_id(os::fresh_seed() | 1);
+    Key key;
+    ensure(RAND_bytes(key.data(), key.size()) == 1, "the system has randomness");
+    order.set_key(key.data(), key.size());
+    order.set_film_id(order.name());
+    catalog.prepare_to_change();
+    if (catalog.find(order.name())) {
+      throw Error("the catalog already has a title named '{}'", order.name());
+    }
+    return order;
+  });
 }
 
 Order Desk::extend(const std::string& name, Seconds by) {
-  Order order = find(name);
-  const Date until = date_of_ms(order.until_ms());
-  if (until < after(now_, kNoticeOfAnExtension)) {
-    throw Error("\"{}\" has ended, or ends within {} s, so it is too late to extend it", name,
-                kNoticeOfAnExtension);
-  }
-  order.set_until_ms(ms_of(after(until, by)));
-  refuse_a_taken_port(order, list());
-  const auto extend = [&](Order& stored) { merge(order, stored); };
-  const std::optional<Order> extended = orders_.amend(order.id(), extend);
-  if (!extended || extended->stopped()) {
-    throw Error("the recording of \"{}\" has ended meanwhile", name);
-  }
+  constexpr int kMostMarks = 64;
+  const std::uint64_t mark = os::fresh_seed();
+  const std::vector<Order> others = list();
+  const std::optional<Order> extended = amend(find(name), [&](Order& stored) {
+    if (std::ranges::count(stored.extensions(), mark) > 0) return;
+    const Date until = date_of_ms(stored.until_ms());
+    if (stored.stopped() || until < after(now_, kNoticeOfAnExtension)) {
+      throw Error("\"{}\" has ended, or ends within {} s, so it is too late to extend it", name,
+                  kNoticeOfAnExtension);
+    }
+    stored.set_until_ms(ms_of(after(until, by)));
+    refuse_a_taken_port(stored, others);
+    auto& marks = *stored.mutable_extensions();
+    if (marks.size() >= kMostMarks) marks.erase(marks.begin());
+    marks.Add(mark);
+  });
+  if (!extended) throw Error("the recording of \"{}\" has ended meanwhile", name);
   return *extended;
 }
 
 std::optional<Order> Desk::stop(const std::string& name) {
   const Order order = find(name);
   orders_.erase_unless_begun(order.id());
-  return orders_.amend(order.id(), [&](Order& stored) {
+  return amend(order, [&](Order& stored) {
     stored.set_until_ms(std::min(stored.until_ms(), ms_of(after(now_, kNoticeOfAStop))));
     stored.set_stopped(true);
   });
 }
 
+Order Desk::give_up_disks(const std::string& name) {
+  const Order order = find(name);
+  return amend(order, [&](Order& stored) { stored.set_disks_gone_ms(ms_of(now_)); })
+      .value_or(order);
+}
+
+std::optional<Order> Desk::amend(const Order& order, const std::function<void(Order&)>& change) {
+  std::optional<Order> changed = orders_.amend(order.id(), change);
+  if (changed) changed->set_name(order.name());
+  return changed;
+}
+
+// A title may have been given the name of an order that waits. The one that began first is meant.
 Order Desk::find(const std::string& name) {
   for (const Order& order : list()) {
     if (order.name() == canonical(name) && !order.has_finished_ms()) return order;

@@ -30,15 +30,18 @@ class Desk {
   explicit Desk(const store::StoreConfig& store);
 
   Date now() const { return now_; }
-  std::vector<Order> list();
+  std::vector<Order> list();  // each under the name that its title has now
   Order order(const Wish& wish, const Recorders& recorders);
   Order extend(const std::string& name, Seconds by);
   // Ends a recording, and keeps what it has. An order that has nothing is erased, and then the
   // result is empty.
   std::optional<Order> stop(const std::string& name);
+  // Lets a recording go on, and become a film, without the logs that are away now.
+  Order give_up_disks(const std::string& name);
 
  private:
   Order find(const std::string& name);
+  std::optional<Order> amend(const Order& order, const std::function<void(Order&)>& change);
 
   store::StoreConfig store_;
   Orders orders_;

@@ -1,9 +1,12 @@
 #include "film/capture/finish.h"
 
 #include <openssl/rand.h>
+#include <spdlog/spdlog.h>
 
+#include "base/core/inventory.h"
 #include "base/os/entropy.h"
 #include "base/os/write_error.h"
+#include "film/capture/cut/cutter.h"
 #include "film/capture/cut/format.h"
 #include "film/ingest/publish.h"
 #include "film/ingest/scratch_file.h"
@@ -30,46 +33,78 @@ class Replay {
     Bytes scan;
   };
 
-  Replay(const Title& title, const Directory& directory, const auth::Keys& keys)
-      : title_(title), wrapper_(title.timeline, media::ts::audio_streams_of(title)) {
+  // Without the order, no block is known to be lost.
+  Replay(const Title& title, std::optional<Order> order, const Directory& directory,
+         const auth::Keys& keys)
+      : title_(title),
+        order_(std::move(order)),
+        wrapper_(title.timeline, media::ts::audio_streams_of(title)) {
     constexpr Duration kPatience = std::chrono::seconds(5);
     for (const ServerId server : directory.rank_servers(title.id)) {
-      sources_.push_back(std::make_unique<recording::RemoteLog>(
-          server, directory.servers.at(server), keys, kPatience));
+      sources_.emplace_back(server, std::make_unique<recording::RemoteLog>(
+                                        server, directory.servers.at(server), keys, kPatience));
     }
   }
 
-  // Empty if no server that answers has it.
-  std::optional<Block> next() {
+  // A slate if it is surely lost, and empty if it may yet come, or come back. `is_stored` says that
+  // it was chosen, which otherwise only a later block proves.
+  std::optional<Block> next(bool is_stored) {
     recording::Request request;
     request.set_kind(recording::Request::FETCH);
     request.set_block(block_);
+    std::size_t answers = 0;
+    std::set<std::uint32_t> with_their_logs;
     for (std::size_t tries = 0; tries < sources_.size(); ++tries) {
-      const std::optional<recording::Reply> reply = sources_.front()->ask(title_.id, request);
-      Bytes play;
-      Block block;
-      if (reply && open(reply->chunk(), Track::kPlay, play) &&
-          open(reply->chunk(), Track::kScan, block.scan)) {
-        for (const media::ts::Frame& frame : media::ts::unwrap_block(play)) {
-          block.frames.push_back(wrapper_.wrap(frame).bytes);
+      const auto& [server, log] = sources_.front();
+      if (const std::optional<recording::Reply> reply = log->ask(title_.id, request)) {
+        Bytes play;
+        Bytes scan;
+        if (open(reply->chunk(), Track::kPlay, play) && open(reply->chunk(), Track::kScan, scan)) {
+          return wrap(play, std::move(scan));
         }
-        ++block_;
-        return block;
+        ++answers;
+        is_stored |= reply->chosen_until() > block_ + 1;
+        if (reply->has_votes_from()) with_their_logs.insert(raw(server));
       }
       std::ranges::rotate(sources_, sources_.begin() + 1);
     }
-    return std::nullopt;
+    if (!order_ || !is_stored || answers < sources_.size()) return std::nullopt;
+    const bool is_given_up = ms_of(air_date(title_.timeline, title_.timeline.first_frame(block_))) <
+                             order_->disks_gone_ms();
+    const auto has_its_log = [&](std::uint32_t voter) { return with_their_logs.contains(voter); };
+    if (with_their_logs.empty() ||
+        (!is_given_up && !std::ranges::all_of(order_->voters(), has_its_log))) {
+      return std::nullopt;
+    }
+    Cutter no_feed;
+    Cutter::Block slate =
+        no_feed.cut(*order_, block_, no_feed.plan(*order_, block_, first_cursor(*order_)));
+    ++lost_blocks_;
+    return wrap(slate.play, std::move(slate.scan));
   }
 
+  std::uint32_t lost_blocks() const { return lost_blocks_; }
+
  private:
+  Block wrap(const Bytes& play, Bytes scan) {
+    Block block{.scan = std::move(scan)};
+    for (const media::ts::Frame& frame : media::ts::unwrap_block(play)) {
+      block.frames.push_back(wrapper_.wrap(frame).bytes);
+    }
+    ++block_;
+    return block;
+  }
+
   bool open(const recording::Chunk& chunk, Track track, Bytes& plaintext) const {
     const wire::BlockRef block = recording::block_in(chunk, {title_.id, track, block_});
     return block && media::unseal(title_, *block, plaintext);
   }
 
   const Title& title_;
+  std::optional<Order> order_;
   ingest::Wrapper wrapper_;
-  std::vector<std::unique_ptr<recording::RemoteLog>> sources_;
+  std::vector<std::pair<ServerId, std::unique_ptr<recording::RemoteLog>>> sources_;
+  std::uint32_t lost_blocks_ = 0;
   BlockIndex block_ = 0;
 };
 
@@ -78,17 +113,16 @@ Error lacks_block(const Title& title, BlockIndex block) {
 }
 
 // Each try has an id and a key of its own, so that no nonce is ever used twice.
-Title make_asset(const Title& live, const Directory& directory, const auth::Keys& keys,
-                 const std::filesystem::path& asset, const std::stop_token& stop) {
+Title make_asset(const Title& live, Replay& replay, const std::filesystem::path& asset,
+                 const std::stop_token& stop) {
   Title whole = live;
   whole.id = TitleId{os::fresh_seed() | 1};
   whole.timeline.extent.live_since.reset();
   ensure(RAND_bytes(whole.key.data(), whole.key.size()) == 1, "the system has randomness");
-  Replay replay(live, directory, keys);
   media::AssetWriter writer(asset, whole.id, whole.key);
   for (BlockIndex number = 0; number < whole.timeline.blocks(); ++number) {
     if (stop.stop_requested()) throw replication::Stopped();
-    const std::optional<Replay::Block> block = replay.next();
+    const std::optional<Replay::Block> block = replay.next(true);
     if (!block) throw lacks_block(live, number);
     writer.add(media::Frames::pack(block->frames), block->scan);
   }
@@ -151,17 +185,27 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
   if (is_current(catalog, order, order.id())) {
     const Title live = title_of(order);
     const Directory directory = catalog.read_servers();
-    if (directory.servers.size() < std::min(site.cluster.servers, Title::kUsualCopies)) {
-      throw Error("only {} servers are running", directory.servers.size());
+    const std::size_t full = std::ranges::count_if(
+        directory.inventories, [](const auto& each) { return !each.second->takes_films; });
+    if (directory.servers.size() < full + std::min(site.cluster.servers, Title::kUsualCopies)) {
+      throw Error("only {} servers are running and have room", directory.servers.size() - full);
     }
     const ingest::ScratchFile asset;
-    const Title whole = make_asset(live, directory, site.cluster.keys, asset.path(), stop);
+    Replay replay(live, order, directory, site.cluster.keys);
+    const Title whole = make_asset(live, replay, asset.path(), stop);
+    if (replay.lost_blocks() > 0) {
+      spdlog::warn("{} blocks of \"{}\" are lost, and become a gap", replay.lost_blocks(),
+                   live.name);
+    }
     const auto replace = [&](store::Film& film) {
       if (film.current.value != live.id) throw Error("the title was replaced meanwhile");
       film.publish(store::Edition::of(whole, 0));
     };
     const auto list = [&] {
-      orders.amend(order.id(), [&](Order& stored) { stored.add_final_ids(raw(whole.id)); });
+      orders.amend(order.id(), [&](Order& stored) {
+        stored.add_final_ids(raw(whole.id));
+        stored.set_lost_blocks(replay.lost_blocks());
+      });
       catalog.introduce(whole.id, live.film_key(), replace);
     };
     ingest::publish({{whole.id, asset.path()}}, order.film_id(), {}, list, catalog, site.cluster);
@@ -204,10 +248,11 @@ void export_recording(const Title& title, const ingest::Destination& cluster,
                       const std::function<std::ostream&()>& open) {
   const BlockIndex promised =
       title.timeline.blocks_stored(store::date_now() - std::chrono::seconds(2));
-  Replay replay(title, store::Catalog(cluster.store).read_servers(), cluster.keys);
+  Replay replay(title, Orders(cluster.store).find(raw(title.id)),
+                store::Catalog(cluster.store).read_servers(), cluster.keys);
   std::ostream* out = nullptr;
   for (BlockIndex number = 0; number < title.timeline.blocks(); ++number) {
-    const std::optional<Replay::Block> block = replay.next();
+    const std::optional<Replay::Block> block = replay.next(false);
     if (!block && number < std::max(promised, 1)) throw lacks_block(title, number);
     if (!block) break;
     if (out == nullptr) out = &open();

@@ -2,6 +2,7 @@
 
 #include "film/capture/cut/format.h"
 #include "service/store/etcd/client.h"
+#include "service/store/etcd/store_name.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
 
@@ -13,6 +14,7 @@ constexpr Duration kPatience = std::chrono::seconds(10);
 Order decode(std::string_view value) {
   Order order;
   store::parse_into(order, value);
+  if (std::isnan(order.keep_days())) order.clear_keep_days();  // 4.0.0 took `--keep nan`
   check(order);
   return order;
 }
@@ -61,6 +63,16 @@ void merge(const Order& other, Order& order) {
     *order.mutable_format() = other.format();
     *order.mutable_voters() = other.voters();
   }
+  if (other.term() > order.term()) {
+    order.set_term(other.term());
+    *order.mutable_voters() = other.voters();
+  }
+  if (other.deals() > order.deals()) {
+    order.set_deals(other.deals());
+    *order.mutable_feeds() = other.feeds();
+  }
+  order.set_disks_gone_ms(std::max(order.disks_gone_ms(), other.disks_gone_ms()));
+  order.set_lost_blocks(std::max(order.lost_blocks(), other.lost_blocks()));
   const auto age = [](const Order& copy) {
     return std::pair(copy.stopped(), copy.stopped() ? -copy.until_ms() : copy.until_ms());
   };
@@ -104,6 +116,36 @@ void Orders::add(const Order& order) {
   client_->commit(
       {store::when({store::has_value(key, "")}, {store::put(key, store::versioned(order))})});
 }
+
+Order Orders::add_beside(const std::function<Order(const std::vector<Order>&)>& draft) {
+  const store::Json all = store::keys_under(store::keys::kCaptures);
+  while (true) {
+    std::vector<Order> others;
+    std::int64_t latest = 0;
+    for (const store::Entry& entry : client_->read_all(all)) {
+      others.push_back(store::decode_at(entry.key, entry.value, decode));
+      latest = std::max(latest, entry.revision);
+    }
+    Order order = draft(others);
+    check(order);
+    store::Json unchanged = store::last_changed(all, latest + 1);
+    unchanged["result"] = "LESS";
+    client_->commit(
+        {store::when({unchanged}, {store::put(key_of(order.id()), store::versioned(order))})});
+    if (has(order.id())) return order;
+  }
+}
+
+std::optional<Order> Orders::find(std::uint64_t id) {
+  const std::optional<store::Entry> stored = client_->read(key_of(id));
+  return stored ? std::optional(decode(stored->value)) : std::nullopt;
+}
+
+bool Orders::is_claimed(std::string_view name) {
+  return client_->read(store::keys::claim(name)).has_value();
+}
+
+std::string Orders::name_of_store() { return store::name_of_store(*client_); }
 
 bool Orders::has(std::uint64_t id) { return client_->read(key_of(id)).has_value(); }
 

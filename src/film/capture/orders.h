@@ -43,7 +43,12 @@ class Orders {
 
   // One that cannot be read is left out, and `unreadable` is told why.
   std::vector<Order> read(const std::function<void(const std::string&)>& unreadable);
-  void add(const Order& order);
+  void add(const Order& order);  // unless it is there
+  // Adds what `draft` makes of the orders that there are, none of which changes in between.
+  Order add_beside(const std::function<Order(const std::vector<Order>&)>& draft);
+  std::optional<Order> find(std::uint64_t id);
+  bool is_claimed(std::string_view name);  // see store::Claim
+  std::string name_of_store();             // which differs in one that is made anew
   bool has(std::uint64_t id);
   bool were_restored();  // from a backup or from the nodes, since the store was last empty
   bool is_purged(std::uint64_t id);

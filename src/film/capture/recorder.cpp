@@ -3,8 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "film/capture/cut/format.h"
+#include "film/capture/duty.h"
 #include "film/capture/finish.h"
+#include "film/capture/voters.h"
 #include "film/replication/throttle.h"
+#include "service/store/catalog/catalog.h"
 
 namespace kvod::capture {
 namespace {
@@ -13,16 +16,16 @@ using namespace std::chrono_literals;
 
 constexpr Duration kBetweenRounds = 500ms;
 constexpr Duration kBetweenTries = 5s;
-constexpr Seconds kListenEarly = 10;  // so that the decoder has had a key frame
-// A feed that was heard while the store was down can still be given its format.
-constexpr Seconds kLateFormat = 600;
+constexpr Duration kBetweenLooksAtTheDate = 50ms;
+constexpr Duration kBetweenRecalls = 10min;  // each reads the whole catalog
 
 Time steady_now() { return std::chrono::steady_clock::now(); }
 
-std::jthread repeat(std::function<void(const std::stop_token&)> work) {
-  return std::jthread([work = std::move(work)](const std::stop_token& stop) {
+std::jthread repeat(std::function<void(const std::stop_token&)> work,
+                    Duration every = kBetweenRounds) {
+  return std::jthread([work = std::move(work), every](const std::stop_token& stop) {
     try {
-      for (;; replication::rest_until(steady_now() + kBetweenRounds, stop)) work(stop);
+      for (;; replication::rest_until(steady_now() + every, stop)) work(stop);
     } catch (const replication::Stopped&) {
       return;
     }
@@ -33,7 +36,9 @@ std::string failure_of(const std::function<void()>& work) {
   try {
     work();
     return "";
-  } catch (const std::runtime_error& error) {
+  } catch (const replication::Stopped&) {
+    throw;
+  } catch (const std::exception& error) {
     return error.what();
   }
 }
@@ -47,6 +52,7 @@ Recorder::Recorder(Site site)
             if (!stored) stored = std::make_shared<Orders>(site_.cluster.store, stop);
             follow(*stored);
           })),
+      taking_up_(repeat([this](const std::stop_token&) { take_up(); }, kBetweenLooksAtTheDate)),
       tending_(repeat([this](const std::stop_token& stop) {
         for_each_job([&](std::uint64_t id) { tend(id, stop); });
       })) {}
@@ -54,42 +60,122 @@ Recorder::Recorder(Site site)
 // While the store is away the takes go on, by the orders as they were.
 void Recorder::follow(Orders& stored) {
   if (!site_.agreed_date()) return;
-  const std::string failure = failure_of([&] {
-    std::string unreadable;
-    std::vector<Order> orders = stored.read([&](const std::string& why) { unreadable = why; });
-    reconcile(stored, orders);
-    for (Order& order : orders) stop_at_its_end(stored, order);
-    take_up(orders);
-    const std::scoped_lock lock(mutex_);
-    has_read_orders_ = true;
-    unreadable_ = unreadable;
-  });
-  if (failure.empty()) for_each_job(std::bind_front(&Recorder::list, this));
+  if (!failure_of([&] { read(stored); }).empty()) return attendance_.start_afresh();
+  for_each_job(std::bind_front(&Recorder::list, this));
 }
 
-// Gives the store, and `orders`, whatever they have lost of this recorder's own orders. Only the
-// purge of its title ends one that has begun.
-void Recorder::reconcile(Orders& stored, std::vector<Order>& orders) const {
-  for_each_job([&](std::uint64_t id) {
-    const Job job = find(id).value();
-    const Order own = job.take ? job.take->order() : job.order;
-    const auto read = std::ranges::find(orders, id, &Order::id);
-    if (read == orders.end()) {
-      if (!job.take || !own.has_format() || stored.is_purged(id)) return;
-      if (stored.were_restored()) stored.add(own);
-      orders.push_back(own);
-      return;
+void Recorder::read(Orders& stored) {
+  const std::string store_name = stored.name_of_store();
+  std::string unreadable;
+  const std::vector<Order> orders = stored.read([&](const std::string& why) { unreadable = why; });
+  const Directory directory = read_servers_if_due(orders);
+  if (stored.name_of_store() != store_name) throw Error("the store has been made anew");
+  std::set<std::uint32_t> absent;
+  // A full store takes no claim, and its orders must still be followed.
+  failure_of([&] { absent = attendance_.find_absent(stored, orders); });
+
+  std::map<std::uint64_t, std::optional<Order>> all;
+  for_each_job([&](std::uint64_t id) { all[id]; });
+  for (const Order& order : orders) all[order.id()] = order;
+  for (const auto& each : all) {
+    const std::uint64_t id = each.first;
+    std::optional<Order> order = each.second;
+    const auto take_a_place = [&](Order& copy) {
+      return stand_in(copy, site_.recorder, site_.ip, absent, site_.date());
+    };
+    const std::string failure = failure_of([&] {
+      if (!order && !unreadable.empty()) return;  // it may be this one
+      order = reconcile(stored, store_name, order, find(id));
+      if (!order) return;
+      if (Order tried = *order; take_a_place(tried)) {
+        order = stored.amend(id, take_a_place).value_or(*order);
+      }
+      stop_at_its_end(stored, *order);
+    });
+    Job ended;  // outlives the lock, since a take is slow to end
+    const std::scoped_lock lock(mutex_);
+    Job& job = jobs_[id];
+    job.why_unfollowed = failure;
+    if (each.second) job.last_in = store_name;
+    if (order) {
+      merge(job.order, *order);
+      job.order = *order;
+    } else if (failure.empty() && unreadable.empty()) {
+      ended = std::move(job);
+      jobs_.erase(id);
     }
-    // A purge erases the chunks, and servers that lack those take no more.
-    if (job.take && job.take->figures().is_late() && stored.is_purged(id)) {
-      stored.erase(id);
-      orders.erase(read);
-      return;
-    }
-    const std::string before = read->SerializeAsString();
-    merge(own, *read);
-    if (read->SerializeAsString() != before) stored.amend(id, std::bind_front(merge, own));
+  }
+  std::unique_lock lock(mutex_);
+  has_read_orders_ = true;
+  unreadable_ = unreadable;
+  absent_ = absent;
+  for (const auto& [server, address] : directory.servers) servers_[server] = address;
+  lock.unlock();
+  recall_lost_orders(stored, orders);
+}
+
+// The servers' entries are long, so they are read seldom, unless an order names a stranger.
+Directory Recorder::read_servers_if_due(const std::vector<Order>& orders) {
+  std::unique_lock lock(mutex_);
+  const auto is_wanted = [&](std::uint32_t voter) {
+    return steady_now() >= read_servers_at_ || !servers_.contains(ServerId{voter});
+  };
+  const bool is_due = std::ranges::any_of(orders, [&](const Order& order) {
+    return !order.has_finished_ms() && std::ranges::any_of(order.voters(), is_wanted);
   });
+  lock.unlock();
+  if (!is_due) return {};
+  read_servers_at_ = steady_now() + kBetweenTries;
+  return store::Catalog(site_.cluster.store).read_servers();
+}
+
+// After a restore, the catalog may list a recording whose order only its voters remember.
+void Recorder::recall_lost_orders(Orders& stored, const std::vector<Order>& known) {
+  if (!stored.were_restored()) {
+    recall_at_ = {};
+    return;
+  }
+  if (steady_now() < recall_at_) return;
+  const Directory directory = store::Catalog(site_.cluster.store).read();
+  Duration rest = kBetweenRecalls;
+  for (const auto& [id, title] : directory.titles()) {
+    const auto order = std::ranges::find(known, raw(id), &Order::id);
+    if (!title.timeline.extent.live_since || (order != known.end() && order->has_format())) {
+      continue;
+    }
+    if (const std::optional<Order> noted = recall_order(title, directory, site_.cluster.keys)) {
+      stored.add(*noted);
+      stored.amend(noted->id(), std::bind_front(merge, *noted));
+    } else {
+      rest = kBetweenTries;
+    }
+  }
+  recall_at_ = steady_now() + rest;
+}
+
+// Gives the store whatever it has lost of one order. Returns all that is known of the order, or
+// nothing if it is at an end.
+std::optional<Order> Recorder::reconcile(Orders& stored, const std::string& store_name,
+                                         std::optional<Order> read, const std::optional<Job>& job) {
+  if (!job) return read;
+  Order own = job->order;
+  if (job->take) merge(job->take->order(), own);
+  if (!read) {
+    // The store that had it has erased it on purpose. Any other has never heard of it.
+    const bool is_under_way = own.has_format() && !own.has_finished_ms();
+    if (is_under_way ? stored.is_purged(own.id()) : job->last_in == store_name) return std::nullopt;
+    if (stored.were_restored()) stored.add(own);
+    return own;
+  }
+  // A purge erases the chunks, and servers that lack those take no more.
+  if (job->take && job->take->figures().is_late() && stored.is_purged(own.id())) {
+    stored.erase(own.id());
+    return std::nullopt;
+  }
+  const std::string before = read->SerializeAsString();
+  merge(own, *read);
+  if (read->SerializeAsString() != before) stored.amend(own.id(), std::bind_front(merge, own));
+  return read;
 }
 
 // Makes the planned end a fact, unless the operator has moved it first. After a restore the catalog
@@ -104,26 +190,19 @@ void Recorder::stop_at_its_end(Orders& stored, Order& order) const {
   order = stored.amend(order.id(), stop).value_or(order);
 }
 
-void Recorder::take_up(const std::vector<Order>& orders) {
-  const Date now = site_.date();
-  std::map<std::uint64_t, Job> former;  // outlives the lock, since a take is slow to end
+// By the date and the orders that are known, whether or not the store answers.
+void Recorder::take_up() {
+  std::vector<std::shared_ptr<Take>> ended;  // outlive the lock, since a take is slow to end
   const std::scoped_lock lock(mutex_);
-  former.swap(jobs_);
-  for (const Order& order : orders) {
-    if (std::ranges::count(order.feeds(), site_.recorder, &Order::Feed::recorder) == 0) continue;
-    Job& job = jobs_[order.id()] = former[order.id()];
-    job.order = order;
-    const Stage stage = stage_of(order, now);
-    const bool is_over = stage == Stage::kRecorded ||
-                         (stage == Stage::kMissed &&
-                          (!job.take || now > after(date_of_ms(order.until_ms()), kLateFormat)));
-    if (is_over || now < after(date_of_ms(order.from_ms()), -kListenEarly)) {
-      job.take.reset();
+  for (auto& [id, job] : jobs_) {
+    const bool has_heard = job.take && job.take->figures().has_heard;
+    if (!names(job.order, site_.recorder) || !needs_a_take(job.order, site_.date(), has_heard)) {
+      if (job.take) ended.push_back(std::move(job.take));
     } else if (job.take) {
-      job.take->amend(order);
+      job.take->amend(job.order, servers_);
     } else {
-      spdlog::info("takes up the order for \"{}\"", order.name());
-      job.take = std::make_shared<Take>(site_, ports_, order);
+      spdlog::info("takes up the order for \"{}\"", job.order.name());
+      job.take = std::make_shared<Take>(site_, ports_, job.order, servers_);
     }
   }
 }
@@ -192,6 +271,17 @@ Recorder::Status Recorder::status() const {
     if (stage_of(job.order, site_.date()) == Stage::kMissed) {
       add("feed_missing",
           fmt::format("the feed of \"{}\" never came; `kvod capture stop` clears this", name));
+    }
+    for (const std::uint32_t recorder : lacking_recorders(job.order, absent_, site_.date())) {
+      add("recording_at_risk",
+          fmt::format(
+              "\"{}\" lacks recorder:{}, and no other can take its feed: start that one, or "
+              "order the programme again",
+              name, recorder));
+    }
+    if (!job.why_unfollowed.empty()) {
+      add("recording_failed",
+          fmt::format("cannot follow the order for \"{}\": {}", name, job.why_unfollowed));
     }
     if (!job.why_unlisted.empty()) {
       add("recording_unlisted", fmt::format("\"{}\" is being recorded, but cannot be listed: {}",

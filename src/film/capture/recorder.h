@@ -2,12 +2,12 @@
 
 #include <map>
 
-#include "film/capture/orders.h"
+#include "film/capture/attendance.h"
 #include "film/capture/take.h"
 
 namespace kvod::capture {
 
-// Follows the orders that name one recorder, on threads of its own.
+// One recorder, on threads of its own. It remembers every order, and records those that name it.
 class Recorder {
  public:
   struct Status {
@@ -25,14 +25,20 @@ class Recorder {
     Order order;
     std::shared_ptr<Take> take;
     std::optional<Extent> listed;
+    std::string last_in;  // the name of the store that last had the order
+    std::string why_unfollowed;
     std::string why_unlisted;
     std::string why_unfinished;
     Time tend_at;
   };
 
   void follow(Orders& stored);
-  void reconcile(Orders& stored, std::vector<Order>& orders) const;
-  void take_up(const std::vector<Order>& orders);
+  void read(Orders& stored);
+  void recall_lost_orders(Orders& stored, const std::vector<Order>& known);
+  Directory read_servers_if_due(const std::vector<Order>& orders);
+  static std::optional<Order> reconcile(Orders& stored, const std::string& store_name,
+                                        std::optional<Order> read, const std::optional<Job>& job);
+  void take_up();
   void stop_at_its_end(Orders& stored, Order& order) const;
   void list(std::uint64_t id);
   void tend(std::uint64_t id, const std::stop_token& stop);
@@ -42,11 +48,17 @@ class Recorder {
 
   const Site site_;
   Ports ports_{site_.ip};
-  mutable std::mutex mutex_;  // guards the next three
+  Attendance attendance_{site_};  // like the next two, only for following
+  Time recall_at_;
+  Time read_servers_at_;
+  mutable std::mutex mutex_;  // guards the next five
   bool has_read_orders_ = false;
   std::string unreadable_;
   std::map<std::uint64_t, Job> jobs_;
-  std::jthread following_;  // last, so that they end first
+  ServerAddresses servers_ = site_.in_file.servers;  // as the store last gave each
+  std::set<std::uint32_t> absent_;                   // recorders
+  std::jthread following_;                           // last, so that they end first
+  std::jthread taking_up_;  // apart, since the store may keep the other waiting
   std::jthread tending_;    // apart, since finishing takes minutes
 };
 

@@ -1,19 +1,24 @@
 #include "film/capture/take.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "film/capture/cut/format.h"
+#include "film/capture/duty.h"
 #include "film/capture/orders.h"
 #include "film/capture/turn.h"
+#include "film/capture/voters.h"
 #include "film/recording/chunk.h"
 #include "film/replication/throttle.h"
-#include "service/store/catalog/catalog.h"
 
 namespace kvod::capture {
 namespace {
 
 constexpr Seconds kBetweenGlances = 0.03;  // at the feed
 constexpr Seconds kBetweenLooks = 0.15;    // at the servers
+constexpr Seconds kBetweenRollCalls = 1;
+// To a recorder that has heard more, but may be unable to store it.
+constexpr Seconds kLongestYield = 10;
 constexpr Seconds kWorthTelling = 3;
 constexpr Seconds kLongestJoin = 10;  // in which a sound feed has a key frame
 
@@ -21,31 +26,38 @@ void rest(Seconds time, const std::stop_token& stop) {
   replication::rest_until(std::chrono::steady_clock::now() + to_duration(time), stop);
 }
 
-// The servers on which the title belongs, and those that run before those that do not.
-std::vector<ServerId> choose_voters(TitleId title, const Site& site) {
-  std::vector<ServerId> voters = store::Catalog(site.cluster.store).read_servers().keepers(title);
-  std::erase_if(voters, [&](ServerId server) { return !site.in_file.servers.contains(server); });
-  for (const ServerId server : site.in_file.rank_servers(title)) {
-    if (std::ranges::count(voters, server) == 0) voters.push_back(server);
-  }
-  voters.resize(std::min(voters.size(), Title::kUsualCopies));
-  return voters;
+recording::Bid bid_for(const Layout& layout, std::uint32_t recorder, Date listening_since) {
+  const auto has_a_picture = [](const Layout::Frame& frame) { return frame.picture.has_value(); };
+  recording::Bid bid;
+  bid.set_recorder(recorder);
+  bid.set_heard(std::ranges::count_if(layout.frames, has_a_picture) +
+                (heard_of(layout.cursor) == Heard::kAll ? 1 : 0));
+  bid.set_listening_since_ms(ms_of(listening_since));
+  return bid;
 }
 
 }  // namespace
 
 bool Take::Figures::is_late() const { return behind > kWorthTelling; }
 
-Take::Take(const Site& site, Ports& ports, Order order)
+Take::Take(const Site& site, Ports& ports, Order order, ServerAddresses servers)
     : site_(site),
       ports_(ports),
       began_(site.date()),
       order_(std::move(order)),
-      thread_(std::bind_front(&Take::run, this)) {}
+      servers_(std::move(servers)),
+      thread_(std::bind_front(&Take::run, this)),
+      watching_(std::bind_front(&Take::watch_voters, this)) {}
 
-void Take::amend(const Order& order) {
+void Take::amend(const Order& order, const ServerAddresses& servers) {
   const std::scoped_lock lock(mutex_);
   merge(order, order_);
+  servers_ = servers;
+}
+
+ServerAddresses Take::servers() const {
+  const std::scoped_lock lock(mutex_);
+  return servers_;
 }
 
 Order Take::order() const {
@@ -83,14 +95,16 @@ Troubles Take::troubles() const {
   } else if (order_.has_format() && !figures.is_whole) {
     if (std::optional<Trouble> trouble = trouble_of_hearing()) troubles.push_back(*trouble);
   }
-  const std::vector<std::string> absent = panel_ ? panel_->absentees() : std::vector<std::string>();
   if (figures.is_late() && now > after(began_, 3 * kWorthTelling)) {
     troubles.push_back(
         {"recording_late",
          fmt::format("\"{}\" is stored {:.0f} s behind the air, so its viewers stall: {}", name,
                      figures.behind,
-                     absent.empty() ? "this machine or the servers' disks are too slow"
-                                    : fmt::to_string(fmt::join(absent, "; ")))});
+                     unable_voters_.empty() ? "this machine or the servers' disks are too slow"
+                                            : fmt::to_string(fmt::join(unable_voters_, "; ")))});
+  } else if (!unable_voters_.empty() && !figures.is_whole) {
+    troubles.push_back({"recording_at_risk", fmt::format("\"{}\" has no server to spare: {}", name,
+                                                         fmt::join(unable_voters_, "; "))});
   }
   return troubles;
 }
@@ -133,7 +147,9 @@ void Take::run(const std::stop_token& stop) {
         listen();
         await_format(stop);
         record(stop);
-      } catch (const Error& error) {
+      } catch (const replication::Stopped&) {
+        throw;
+      } catch (const std::exception& error) {
         failure = error.what();
       }
       const std::scoped_lock lock(mutex_);
@@ -144,14 +160,41 @@ void Take::run(const std::stop_token& stop) {
   }
 }
 
+void Take::watch_voters(const std::stop_token& stop) {
+  Steward steward(site_);
+  while (!stop.stop_requested()) {
+    try {
+      rest(order().has_format() ? kBetweenRollCalls : kBetweenLooks, stop);
+      const Order own = order();
+      if (!own.has_format()) continue;
+      std::vector<std::string> unable =
+          steward.call_roll(own, servers(), {figures().blocks, began_});
+      std::unique_lock lock(mutex_);
+      unable_voters_ = std::move(unable);
+      lock.unlock();
+      steward.replace_an_absentee(own, stop);
+    } catch (const replication::Stopped&) {
+      return;
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot look after the voters of \"{}\": {}", order().name(), error.what());
+    }
+  }
+}
+
+// Hands the cutter what has come, and has the feed for just as long as the order needs it.
 void Take::listen() {
-  if (listener_) return;
   const Order own = order();
-  const auto feed = std::ranges::find(own.feeds(), site_.recorder, &Order::Feed::recorder);
-  auto listener = std::make_unique<Listener>(ports_, FeedUrl::parse(feed->url()),
-                                             [this] { return site_.date(); });
+  const bool is_needed = names(own, site_.recorder) && needs_its_feed(own, site_.date());
+  if (listener_) cutter_.add(listener_->take());
+  if (is_needed == (listener_ != nullptr)) return;
+  std::unique_ptr<Listener> listener;
+  if (is_needed) {
+    const auto feed = std::ranges::find(own.feeds(), site_.recorder, &Order::Feed::recorder);
+    listener = std::make_unique<Listener>(ports_, FeedUrl::parse(feed->url()),
+                                          [this] { return site_.date(); });
+  }
   const std::scoped_lock lock(mutex_);
-  listener_ = std::move(listener);
+  listener_.swap(listener);
   failure_.clear();
 }
 
@@ -159,41 +202,30 @@ void Take::listen() {
 void Take::await_format(const std::stop_token& stop) {
   for (Order own = order(); !own.has_format(); own = order()) {
     rest(kBetweenLooks, stop);
-    cutter_.add(listener_->take());
+    listen();
     const std::optional<Format> format =
         cutter_.survey(date_of_ms(own.from_ms()), own.stream_kbps());
     if (!format || format->live_since_ms() >= own.until_ms()) continue;
-    const std::vector<ServerId> voters = choose_voters(TitleId{own.id()}, site_);
-    const auto settle = [&](Order& stored) {
-      if (stored.has_format()) return;
-      *stored.mutable_format() = *format;
-      for (const ServerId voter : voters) stored.add_voters(raw(voter));
-      encoding(recipe_of(stored), stored.stream_kbps(), 1);  // throws if no picture would fit
-    };
-    amend(Orders(site_.cluster.store, stop).amend(own.id(), settle).value_or(own));
+    std::unique_lock lock(mutex_);
+    figures_.has_heard = true;
+    lock.unlock();
+    const Order settled = settle_format(own, *format, site_, stop);
+    lock.lock();
+    merge(settled, order_);
   }
 }
 
 void Take::record(const std::stop_token& stop) {
   const Order first = order();
-  if (!panel_) {
-    recording::Panel::Voters voters;
-    for (const std::uint32_t voter : first.voters()) {
-      const auto found = site_.in_file.servers.find(ServerId{voter});
-      voters[ServerId{voter}] =
-          found == site_.in_file.servers.end() ? std::nullopt : std::optional(found->second);
-    }
-    auto panel =
-        std::make_unique<recording::Panel>(TitleId{first.id()}, voters, site_.cluster.keys);
-    const std::scoped_lock lock(mutex_);
-    panel_ = std::move(panel);
-  }
   // A block is proposed only once the one before it is stored. So the last but one that any server
   // has is chosen, and a recorder that is far behind can take its cursor from there.
   constexpr BlockIndex kWorthSkipping = 20;
   Cursor cursor = first_cursor(first);
   for (BlockIndex block = 0;;) {
-    while (block >= timeline_of(order()).blocks()) rest(kBetweenLooks, stop);
+    while (block >= timeline_of(order()).blocks()) {
+      rest(kBetweenLooks, stop);
+      listen();
+    }
     const recording::Panel::Sighting stored = store_block(block, cursor, stop);
     cursor = stored.cursor.value_or(cursor);
     block = stored.chosen_until > block + kWorthSkipping ? stored.chosen_until - 2 : block + 1;
@@ -210,10 +242,11 @@ recording::Panel::Sighting Take::store_block(BlockIndex block, const Cursor& fro
   const Date end = air_date(timeline, timeline.first_frame(block + 1));
   const auto since_the_end = [&] { return to_seconds(site_.date() - end); };
   std::optional<Seconds> ready_at;
+  Seconds yields_until = std::numeric_limits<Seconds>::infinity();
   std::optional<Cutter::Block> made;
   recording::Chunk chunk;
   for (Seconds wait = 0;; rest(wait, stop)) {
-    cutter_.add(listener_->take());
+    listen();
     const Layout layout = cutter_.plan(own, block, from);
     const Seconds now = since_the_end();
     wait = std::clamp(-now, kBetweenGlances, kBetweenLooks);
@@ -221,11 +254,19 @@ recording::Panel::Sighting Take::store_block(BlockIndex block, const Cursor& fro
     ready_at = ready_at.value_or(now);
 
     const Turn turn{from.writer() == site_.recorder, heard_of(from), heard_of(layout.cursor)};
+    recording::Panel& panel = panel_.of(order(), servers(), site_.cluster.keys);
     // One that goes first need not look, since its proposal would find any block that is chosen.
-    if (!turn.wrote_the_last || turn.own != Heard::kAll) {
-      if (recording::Panel::Sighting seen = panel_->look(block); seen.cursor) {
+    if (!turn.wrote_the_last || turn.own != Heard::kAll || made) {
+      recording::Panel::Sighting seen = panel.look(block, bid_for(layout, site_.recorder, began_));
+      // A later block proves that this one was chosen, even if its copies have been lost since.
+      if (seen.cursor || seen.chosen_until > block + (made ? 1 : 2)) {
         note_stored(block, layout);
         return seen;
+      }
+      if (seen.is_outbid) yields_until = std::min(yields_until, now + kLongestYield);
+      if (seen.is_outbid && now < yields_until) {
+        wait = kBetweenLooks;
+        continue;
       }
     }
     if (const Seconds left = turn.comes_at(*ready_at) - since_the_end(); left > 0) {
@@ -239,7 +280,7 @@ recording::Panel::Sighting Take::store_block(BlockIndex block, const Cursor& fro
                                     made->scan);
       *chunk.mutable_cursor() = made->cursor;
     }
-    if (std::optional<Cursor> chosen = panel_->propose(block, chunk)) {
+    if (std::optional<Cursor> chosen = panel.propose(block, chunk)) {
       note_stored(block, layout);
       const std::scoped_lock lock(mutex_);
       if (chosen->writer() == site_.recorder) {

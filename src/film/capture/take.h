@@ -3,8 +3,7 @@
 #include "base/core/trouble.h"
 #include "film/capture/cut/cutter.h"
 #include "film/capture/feed/listener.h"
-#include "film/capture/site.h"
-#include "film/recording/panel.h"
+#include "film/capture/steward.h"
 
 namespace kvod::capture {
 
@@ -19,16 +18,17 @@ class Take {
     std::uint64_t missing_frames = 0;
     Seconds behind = 0;  // the air, at the end of the last stored block
     bool is_whole = false;
+    bool has_heard = false;  // enough of the programme to give it a format
 
     bool is_late() const;
   };
 
   // Keeps the references.
-  Take(const Site& site, Ports& ports, Order order);
+  Take(const Site& site, Ports& ports, Order order, ServerAddresses servers);
 
   // All four are for any thread.
   Order order() const;
-  void amend(const Order& order);
+  void amend(const Order& order, const ServerAddresses& servers);
   Figures figures() const;
   Troubles troubles() const;
 
@@ -42,6 +42,8 @@ class Take {
   std::optional<Trouble> trouble_of_hearing() const;  // under the mutex
   void note_stored(BlockIndex block, const Layout& own);
   void run(const std::stop_token& stop);
+  void watch_voters(const std::stop_token& stop);
+  ServerAddresses servers() const;
   void listen();
   void await_format(const std::stop_token& stop);
   void record(const std::stop_token& stop);
@@ -51,15 +53,18 @@ class Take {
   const Site& site_;
   Ports& ports_;
   Cutter cutter_;
+  CurrentPanel panel_;
   Date began_;
-  mutable std::mutex mutex_;  // guards the next six, which only the thread changes but the first
+  mutable std::mutex mutex_;  // guards the next seven
   Order order_;
   Figures figures_;
   Hearing hearing_;
   std::string failure_;
   std::unique_ptr<Listener> listener_;
-  std::unique_ptr<recording::Panel> panel_;
-  std::jthread thread_;  // last, so that it ends first
+  ServerAddresses servers_;
+  std::vector<std::string> unable_voters_;
+  std::jthread thread_;    // last, so that they end first
+  std::jthread watching_;  // apart, since a roll call waits for a server that hangs
 };
 
 }  // namespace kvod::capture

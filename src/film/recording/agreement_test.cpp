@@ -12,6 +12,7 @@
 #include "film/recording/chunk.h"
 #include "film/recording/chunk_log.h"
 #include "film/recording/proposal.h"
+#include "film/recording/seating.h"
 
 namespace kvod::recording {
 namespace {
@@ -50,6 +51,12 @@ class InMemory final : public Medium {
 
 struct Server {
   void boot() { log.emplace(std::make_unique<InMemory>(disk)); }
+  void boot_as_a_first_voter() {
+    boot();
+    Request call;
+    call.set_kind(Request::ROLL_CALL);
+    log->answer(seat_from(0, log->answer(call)));
+  }
 
   Disk disk;
   std::optional<ChunkLog> log;
@@ -66,7 +73,7 @@ Request request_for(Request::Kind kind, BlockIndex block, std::uint64_t ballot =
 class Model {
  public:
   explicit Model(std::uint64_t seed) : random_(seed) {
-    for (Server& server : servers_) server.boot();
+    for (Server& server : servers_) server.boot_as_a_first_voter();
   }
 
   void run() {
@@ -218,7 +225,7 @@ TEST(Agreement, EachBlockHasOneWriterAndNoKeyAndNonceSealTwice) {
 
 class OneServer : public testing::Test, public Server {
  protected:
-  OneServer() { boot(); }
+  OneServer() { boot_as_a_first_voter(); }
 
   void teach(BlockIndex block) {
     Request lesson = request_for(Request::TEACH, block);

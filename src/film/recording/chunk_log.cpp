@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/core/error.h"
+#include "base/os/entropy.h"
 #include "film/media/asset.h"
 
 namespace kvod::recording {
@@ -11,8 +12,11 @@ namespace {
 
 namespace endian = boost::endian;
 
+// A log that begins in this version has had its seat from the first block.
+constexpr std::uint32_t kVersionBeforeSeats = 1;
+
 struct Header {
-  endian::big_uint32_t version = 1;
+  endian::big_uint32_t version = 2;
   endian::big_uint32_t record = 0;
   endian::big_int32_t block = 0;
   endian::big_uint32_t bytes = 0;  // of the chunk that follows
@@ -38,7 +42,10 @@ Reply reply_with(Reply::Verdict verdict, std::uint64_t ballot = 0) {
 
 }  // namespace
 
-ChunkLog::ChunkLog(std::unique_ptr<Medium> medium) : medium_(std::move(medium)) { recover(); }
+ChunkLog::ChunkLog(std::unique_ptr<Medium> medium)
+    : medium_(std::move(medium)), incarnation_(os::fresh_seed()) {
+  recover();
+}
 
 // Each record was synced before the next began, so only the last can be torn.
 void ChunkLog::recover() {
@@ -48,8 +55,8 @@ void ChunkLog::recover() {
     std::memcpy(static_cast<void*>(&header), medium_->read(end_, sizeof header).data(),
                 sizeof header);
     if (header.checksum != checksum_of(header)) return;
-    if (header.version != Header().version || header.record > raw(Record::kTaught) ||
-        !is_a_block(header.block)) {
+    if (header.version < kVersionBeforeSeats || header.version > Header().version ||
+        header.record > raw(Record::kNote) || !is_a_block(header.block)) {
       throw Error("the recording has a format that this program does not read");
     }
     const Place place{end_ + sizeof header, header.bytes, header.chunk_checksum};
@@ -58,6 +65,7 @@ void ChunkLog::recover() {
                                             place.offset, place.bytes)) != place.checksum)) {
       return;
     }
+    if (end_ == 0 && header.version == kVersionBeforeSeats) votes_from_ = 0;
     apply(static_cast<Record>(header.record.value()), header.block, header.ballot, place);
     end_ = next;
   }
@@ -68,14 +76,61 @@ Reply ChunkLog::answer(const Request& request) {
   if (!is_a_block(request.block())) return reply;
   if (request.kind() == Request::LOOK || request.kind() == Request::FETCH) {
     reply = tell_chosen(request).value_or(reply);
+  } else if (request.kind() == Request::RECALL) {
+    const std::scoped_lock writing(writing_);
+    if (note_) *reply.mutable_chunk() = read_at(*note_).value_or(Chunk());
   } else {
     const std::scoped_lock writing(writing_);
-    std::optional<Reply> chosen = tell_chosen(request);
-    reply = chosen ? *std::move(chosen) : vote(request);
+    if (request.kind() != Request::TEACH && request.term() < term_) {
+      throw Error("the recording's voters have changed");
+    }
+    if (request.term() > term_) {
+      Request newer;
+      newer.set_ballot(request.term());
+      write(Record::kTerm, newer);
+    }
+    if (request.kind() == Request::ROLL_CALL) {
+      reply = answer_roll_call(request);
+    } else if (request.kind() == Request::UNSEAT) {
+      write(Record::kUnseated, request);
+    } else if (request.kind() != Request::SEAT) {
+      std::optional<Reply> chosen = tell_chosen(request);
+      reply = chosen ? *std::move(chosen) : vote(request);
+    } else if (request.ballot() == incarnation_) {
+      write(Record::kSeated, request);
+      reply = reply_with(Reply::GRANTED);
+    }
   }
   const std::scoped_lock lock(mutex_);
   reply.set_chosen_until(chosen_.hull().until);
+  if (votes_from_) reply.set_votes_from(*votes_from_);
   return reply;
+}
+
+Reply ChunkLog::answer_roll_call(const Request& request) {
+  Reply reply =
+      reply_with(may_vote_on(request.block()) ? Reply::GRANTED : Reply::ABSTAINS, incarnation_);
+  if (request.has_chunk() && request.chunk().note() != reply.chunk().note()) {
+    write(Record::kNote, request);
+  }
+  return reply;
+}
+
+bool ChunkLog::may_vote_on(BlockIndex block) const {
+  const std::scoped_lock lock(mutex_);
+  if (!votes_from_ || block < *votes_from_) return false;
+  const BlockRange earlier{*votes_from_, block};
+  return earlier.size() - (chosen_ & earlier).size() <= kMostLacking;
+}
+
+bool ChunkLog::is_seated() const {
+  const std::scoped_lock lock(mutex_);
+  return votes_from_.has_value();
+}
+
+void ChunkLog::unseat() {
+  const std::scoped_lock writing(writing_);
+  if (is_seated()) write(Record::kUnseated, {});
 }
 
 std::optional<Reply> ChunkLog::tell_chosen(const Request& request) {
@@ -98,10 +153,9 @@ Reply ChunkLog::vote(const Request& request) {
   }
   std::unique_lock lock(mutex_);
   voting_on_ = std::max(voting_on_, block);
-  const BlockIndex lacking = block - (chosen_ & BlockRange{0, block}).size();
   lock.unlock();
   const Slot slot = slot_of(block);
-  if (lacking > kMostLacking || slot.damaged) return {};
+  if (!may_vote_on(block) || slot.damaged) return {};
 
   if (request.kind() == Request::COMMIT) {
     if (!slot.chunk || slot.accepted < request.ballot()) return {};
@@ -125,7 +179,8 @@ Reply ChunkLog::vote(const Request& request) {
 }
 
 void ChunkLog::write(Record record, const Request& request) {
-  const bool has_chunk = record == Record::kAccepted || record == Record::kTaught;
+  const bool has_chunk =
+      record == Record::kAccepted || record == Record::kTaught || record == Record::kNote;
   const std::size_t bytes = has_chunk ? request.chunk().ByteSizeLong() : 0;
   Bytes out(sizeof(Header) + bytes);
   const std::span chunk = std::span(out).subspan(sizeof(Header));
@@ -145,6 +200,11 @@ void ChunkLog::write(Record record, const Request& request) {
 
 void ChunkLog::apply(Record record, BlockIndex block, std::uint64_t ballot, Place place) {
   const std::scoped_lock lock(mutex_);
+  if (record == Record::kSeated) votes_from_ = block;
+  if (record == Record::kUnseated) votes_from_.reset();
+  if (record == Record::kTerm) term_ = ballot;
+  if (record == Record::kNote) note_ = place;
+  if (record > Record::kTaught) return;
   Slot& slot = slots_[block];
   slot.promised = std::max(slot.promised, ballot);
   if (record == Record::kAccepted) slot.accepted = ballot;
@@ -160,12 +220,17 @@ std::optional<Chunk> ChunkLog::read(BlockIndex block) {
   return place ? load(block, *place) : std::nullopt;
 }
 
-std::optional<Chunk> ChunkLog::load(BlockIndex block, Place place) {
+std::optional<Chunk> ChunkLog::read_at(Place place) const {
   const Bytes bytes = medium_->read(place.offset, place.bytes);
   if (Chunk chunk; media::checksum_of(bytes) == place.checksum &&
                    chunk.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return chunk;
   }
+  return std::nullopt;
+}
+
+std::optional<Chunk> ChunkLog::load(BlockIndex block, Place place) {
+  if (std::optional<Chunk> chunk = read_at(place)) return chunk;
   const std::scoped_lock lock(mutex_);
   Slot& slot = slots_[block];
   // It may have been mended meanwhile.

@@ -26,8 +26,8 @@ class Medium {
 // read waits for a sync. docs/formats.md has the layout.
 class ChunkLog {
  public:
-  // A server that lacks more of the earlier blocks may have lost its disk, and its votes with that.
-  // It neither votes nor serves until it has caught up.
+  // A server that lacks more of the earlier blocks may have an old disk. It neither votes nor
+  // serves until it has caught up. A new log does not vote at all until a recorder gives it a seat.
   static constexpr BlockIndex kMostLacking = 8;
 
   // Takes up what the medium holds, as far as that is sound.
@@ -40,9 +40,20 @@ class ChunkLog {
   bool has(BlockIndex block) const;
   BlockSet chosen() const;
   BlockIndex voting_on() const;  // the furthest block for which a recorder has asked its vote
+  bool is_seated() const;
+  void unseat();  // since the server has voted in another file meanwhile
 
  private:
-  enum class Record : std::uint32_t { kPromised, kAccepted, kCommitted, kTaught };
+  enum class Record : std::uint32_t {
+    kPromised,
+    kAccepted,
+    kCommitted,
+    kTaught,
+    kSeated,
+    kUnseated,
+    kTerm,
+    kNote
+  };
   struct Place {
     std::uint64_t offset = 0;
     std::uint32_t bytes = 0;
@@ -56,20 +67,28 @@ class ChunkLog {
   };
 
   void recover();
+  Reply answer_roll_call(const Request& request);
+  bool may_vote_on(BlockIndex block) const;
   Reply vote(const Request& request);
   std::optional<Reply> tell_chosen(const Request& request);
   void write(Record record, const Request& request);
   void apply(Record record, BlockIndex block, std::uint64_t ballot, Place place);
+  std::optional<Chunk> read_at(Place place) const;
   std::optional<Chunk> load(BlockIndex block, Place place);
   Slot slot_of(BlockIndex block) const;
 
   std::unique_ptr<Medium> medium_;
-  std::mutex writing_;  // held across a sync, and guards the next
+  // Tells this reading of the file from any other, so that a seat goes to the log that was called.
+  const std::uint64_t incarnation_;
+  std::mutex writing_;  // held across a sync, and guards the next three
   std::uint64_t end_ = 0;
+  std::uint64_t term_ = 0;
+  std::optional<Place> note_;
   mutable std::mutex mutex_;  // guards the rest
   absl::flat_hash_map<BlockIndex, Slot> slots_;
   BlockSet chosen_;
   BlockIndex voting_on_ = 0;
+  std::optional<BlockIndex> votes_from_;
 };
 
 }  // namespace kvod::recording

@@ -17,6 +17,8 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kShunFor = 3s;
 // For a recording that has stopped coming, or of which some block is nowhere.
 constexpr Duration kRestWhenStuck = 1s;
+// A block that no peer had may come back with a disk.
+constexpr Duration kBetweenSearches = 10s;
 // Several times the programme's own speed, and then the other recordings have their turn.
 constexpr int kMostAtOnce = 16;
 // A server with no vote hears of a block only by asking, so it begins before the block is due.
@@ -111,41 +113,60 @@ bool Learner::catch_up(const Plan& plan, TitleId title, const Task& task) {
   progress.known_until =
       std::max({progress.known_until, log->voting_on(), log->chosen().hull().until});
 
+  if (steady_now() >= progress.doubts_that_at) progress.nowhere = {};
+  const auto settled = [&] {
+    BlockSet blocks = log->chosen();
+    blocks.insert(progress.nowhere);
+    return blocks;
+  };
+
   int fetched = 0;
-  for (BlockIndex block = log->chosen().first_absent(0);
+  for (BlockIndex block = settled().first_absent(0);
        block < std::max(due, progress.known_until) && fetched < kMostAtOnce;
-       block = log->chosen().first_absent(block + 1)) {
-    if (fetch(plan, title, block, task, *log)) {
+       block = settled().first_absent(block + 1)) {
+    const Fetched outcome = fetch(plan, title, block, task, *log);
+    if (outcome == Fetched::kIt) {
       ++fetched;
+      continue;
+    }
+    if (outcome == Fetched::kNobodyHasIt && block + ChunkLog::kMostLacking < progress.known_until) {
+      progress.nowhere.insert(block);
+      progress.doubts_that_at = steady_now() + kBetweenSearches;
       continue;
     }
     const BlockIndex behind = std::max(due, progress.known_until) - block;
     if (behind > ChunkLog::kMostLacking) progress.rests_until = steady_now() + kRestWhenStuck;
     // One lost block must not keep a server from the rest, but a long run of them is an outage.
-    const BlockIndex failures = block + 1 - (log->chosen() & BlockRange{0, block}).size();
+    const BlockIndex failures = block + 1 - (settled() & BlockRange{0, block}).size();
     if (block >= progress.known_until || failures > ChunkLog::kMostLacking) break;
   }
   const BlockIndex held = log->chosen().size();
-  recordings_.set_served(title, held > 0 && progress.known_until - held <= ChunkLog::kMostLacking);
+  recordings_.set_served(
+      title, held > 0 && progress.known_until - settled().size() <= ChunkLog::kMostLacking);
   if (fetched > 0) progress.rests_until = {};
   return fetched == kMostAtOnce;
 }
 
-bool Learner::fetch(const Plan& plan, TitleId title, BlockIndex block, const Task& task,
-                    ChunkLog& log) {
+Learner::Fetched Learner::fetch(const Plan& plan, TitleId title, BlockIndex block, const Task& task,
+                                ChunkLog& log) {
   Request request;
   request.set_kind(Request::FETCH);
   request.set_block(block);
+  Fetched failure = Fetched::kNobodyHasIt;
   for (const ServerId server : task.sources) {
     if (server == self_) continue;
     Source& source = sources_[server];
     if (const Address address = plan.servers.at(server); source.address != address) {
       source = {address, std::make_unique<RemoteLog>(server, address, keys_, kPatience)};
     }
-    if (steady_now() < source.shunned_until) continue;
+    if (steady_now() < source.shunned_until) {
+      failure = Fetched::kNoAnswer;
+      continue;
+    }
     std::optional<Reply> reply = source.log->ask(title, request);
     if (!reply) {
       source.shunned_until = steady_now() + kShunFor;
+      failure = Fetched::kNoAnswer;
       continue;
     }
     BlockIndex& known_until = progress_[title].known_until;
@@ -154,9 +175,9 @@ bool Learner::fetch(const Plan& plan, TitleId title, BlockIndex block, const Tas
     request.set_kind(Request::TEACH);
     request.mutable_chunk()->Swap(reply->mutable_chunk());
     recordings_.answer(title, request.SerializeAsString());
-    return log.has(block);
+    return log.has(block) ? Fetched::kIt : Fetched::kNoAnswer;
   }
-  return false;
+  return failure;
 }
 
 }  // namespace kvod::recording

@@ -39,12 +39,15 @@ class Learner {
   struct Progress {
     BlockIndex known_until = 0;  // some server has the blocks before this
     Time rests_until;
+    BlockSet nowhere;  // earlier blocks that every peer has said that it lacks
+    Time doubts_that_at;
   };
+  enum class Fetched : std::uint8_t { kIt, kNobodyHasIt, kNoAnswer };
 
   void run(const std::stop_token& stop);
   void tidy(const Plan& plan);
   bool catch_up(const Plan& plan, TitleId title, const Task& task);
-  bool fetch(const Plan& plan, TitleId title, BlockIndex block, const Task& task, ChunkLog& log);
+  Fetched fetch(const Plan& plan, TitleId title, BlockIndex block, const Task& task, ChunkLog& log);
 
   ServerId self_;
   auth::Keys keys_;

@@ -14,8 +14,8 @@ constexpr std::size_t kMostWaiting = 8;
 
 }  // namespace
 
-Panel::Panel(TitleId title, const Voters& voters, const auth::Keys& keys)
-    : title_(title), random_(os::fresh_seed()), voters_(voters.size()) {
+Panel::Panel(TitleId title, const Voters& voters, const auth::Keys& keys, std::uint32_t term)
+    : title_(title), term_(term), random_(os::fresh_seed()), voters_(voters.size()) {
   for (const auto& voter : voters) {
     threads_.emplace_back(
         [this, voter, keys, number = threads_.size()](const std::stop_token& stop) {
@@ -30,8 +30,32 @@ Panel::~Panel() {
   for (std::jthread& thread : threads_) thread.request_stop();
 }
 
-Panel::Sighting Panel::look(BlockIndex block) {
+Roll Panel::call_roll(BlockIndex block, const std::string& note) {
   Request request;
+  request.set_kind(Request::ROLL_CALL);
+  request.set_block(block);
+  if (!note.empty()) request.mutable_chunk()->set_note(note);
+  Roll roll(threads_.size());
+  ask(request, [&](std::size_t voter, const std::optional<Reply>& reply) {
+    roll[voter] = reply;
+    return false;
+  });
+  return roll;
+}
+
+void Panel::seat(const Roll& roll, BlockIndex stuck_at, LostVotes lost_votes) {
+  const auto abstains = [](const auto& one) { return one && one->verdict() != Reply::GRANTED; };
+  if (std::ranges::none_of(roll, abstains)) return;
+  const Roll later = call_roll(stuck_at);
+  for (std::size_t voter = 0; voter < roll.size(); ++voter) {
+    const std::optional<Request> request = seat_for(voter, roll, later, stuck_at, lost_votes);
+    if (request) ask(*request, [](std::size_t, const auto&) { return true; }, voter);
+  }
+}
+
+Panel::Sighting Panel::look(BlockIndex block, const std::optional<Bid>& bid) {
+  Request request;
+  if (bid) *request.mutable_bid() = *bid;
   request.set_block(block);
   Sighting sighting;
   const std::size_t majority = majority_of(threads_.size());
@@ -40,6 +64,7 @@ Panel::Sighting Panel::look(BlockIndex block) {
   ask(request, [&](std::size_t /*voter*/, const std::optional<Reply>& reply) {
     // A dead voter fails sooner than the others answer, so it must not count toward the majority.
     if (!reply) return false;
+    sighting.is_outbid |= reply->yield();
     sighting.chosen_until = std::max(sighting.chosen_until, reply->chosen_until());
     if (reply->verdict() == Reply::CHOSEN && ++holders == majority) {
       sighting.cursor = reply->chunk().cursor();
@@ -65,12 +90,13 @@ std::optional<Cursor> Panel::propose(BlockIndex block, const Chunk& chunk) {
 }
 
 // False if all have answered, or time is up, and that was not enough.
-bool Panel::ask(const Request& request, const Listener& hear) {
+bool Panel::ask(Request request, const Listener& hear, std::optional<std::size_t> only) {
+  request.set_term(term_);
   const Time give_up = std::chrono::steady_clock::now() + kPatience;
   std::unique_lock lock(mutex_);
-  current_ = std::make_shared<const Request>(request);
+  current_ = std::make_shared<const Request>(std::move(request));
   replies_.clear();
-  for (Voter& voter : voters_) {
+  for (Voter& voter : only ? std::span(voters_).subspan(*only, 1) : std::span(voters_)) {
     std::erase_if(voter.waiting,
                   [](const RequestRef& old) { return old->kind() == Request::LOOK; });
     voter.waiting.push_back(current_);
@@ -99,9 +125,10 @@ void Panel::serve(std::size_t voter, ServerId id, std::optional<RemoteLog>& log,
     lock.lock();
     // A server whose disk is full still answers a look.
     if (!reply || request->kind() != Request::LOOK || reply->verdict() == Reply::CHOSEN) {
-      own.absence = reply ? ""
-                          : fmt::format("server:{} {}", raw(id),
-                                        log ? log->why_unanswered() : "is not in the cluster file");
+      own.absence =
+          reply ? ""
+                : fmt::format("server:{} {}", raw(id),
+                              log ? log->why_unanswered() : "is not among the running servers");
     }
     if (request != current_) continue;
     replies_.emplace_back(voter, std::move(reply));

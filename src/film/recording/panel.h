@@ -8,6 +8,7 @@
 
 #include "base/core/random.h"
 #include "film/recording/remote_log.h"
+#include "film/recording/seating.h"
 
 namespace kvod::recording {
 
@@ -18,15 +19,22 @@ class Panel {
   struct Sighting {
     std::optional<Cursor> cursor;  // once a majority has the block
     BlockIndex chosen_until = 0;   // at any voter that answered
+    bool is_outbid = false;
   };
 
-  // One that has been removed has no address. It abstains, so the majority stays what it was.
+  // One that the store does not list has no address. It abstains, so the majority stays what it
+  // was.
   using Voters = std::map<ServerId, std::optional<Address>>;
 
-  Panel(TitleId title, const Voters& voters, const auth::Keys& keys);
+  Panel(TitleId title, const Voters& voters, const auth::Keys& keys, std::uint32_t term = 0);
   ~Panel();
 
-  Sighting look(BlockIndex block);
+  // Asks who would vote on the block, and leaves the note, if any. It waits for all to answer.
+  Roll call_roll(BlockIndex block, const std::string& note = "");
+  // Gives a seat to each voter that `roll` shows to need one, where seat_for() allows that.
+  void seat(const Roll& roll, BlockIndex stuck_at, LostVotes lost_votes);
+
+  Sighting look(BlockIndex block, const std::optional<Bid>& bid = {});
   // The cursor of the chunk that was chosen, which may be another. Empty if this try has failed.
   std::optional<Cursor> propose(BlockIndex block, const Chunk& chunk);
 
@@ -42,11 +50,12 @@ class Panel {
     std::string absence;
   };
 
-  bool ask(const Request& request, const Listener& hear);
+  bool ask(Request request, const Listener& hear, std::optional<std::size_t> only = {});
   void serve(std::size_t voter, ServerId id, std::optional<RemoteLog>& log,
              const std::stop_token& stop);
 
   TitleId title_;
+  std::uint32_t term_;
   Random random_;
   std::pair<BlockIndex, std::uint64_t> beaten_;  // the highest ballot seen for that block
   mutable std::mutex mutex_;                     // guards the next three

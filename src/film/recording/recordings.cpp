@@ -1,5 +1,7 @@
 #include "film/recording/recordings.h"
 
+#include <sys/stat.h>
+
 #include <ranges>
 
 #include "base/core/error.h"
@@ -14,12 +16,20 @@ constexpr const char* kExtension = ".recording";
 // A recording stops this far short of a full disk, so that the server can still write its notes.
 constexpr std::uint64_t kRoomLeft = 16 << 20;
 
+// Zeros if there is no such file.
+std::pair<std::uint64_t, std::uint64_t> file_at(const fs::path& path) {
+  struct stat facts{};
+  if (::stat(path.c_str(), &facts) != 0) return {};
+  return {facts.st_dev, facts.st_ino};
+}
+
 class LogFile final : public Medium {
  public:
   explicit LogFile(const fs::path& path)
       : path_(path),
         writer_(path, media::File::Mode::kWrite),
-        reader_(path, media::File::Mode::kRead) {
+        reader_(path, media::File::Mode::kRead),
+        file_(file_at(path)) {
     os::sync_with_name(path);
   }
 
@@ -32,12 +42,14 @@ class LogFile final : public Medium {
     if (size() > offset) writer_.resize(offset);
     writer_.write(offset, bytes);
     os::sync(path_);
+    if (file_at(path_) != file_) throw Error("{} has become another file", path_.string());
   }
 
  private:
   fs::path path_;
   media::File writer_;
   media::File reader_;
+  std::pair<std::uint64_t, std::uint64_t> file_;
 };
 
 }  // namespace
@@ -45,10 +57,19 @@ class LogFile final : public Medium {
 std::string Recordings::answer(TitleId title, const std::string& request) {
   Request asked;
   if (!asked.ParseFromString(request)) throw Error("the request is malformed");
-  const bool only_reads = asked.kind() == Request::LOOK || asked.kind() == Request::FETCH;
-  if (asked.has_chunk()) assets_.require_room(kRoomLeft);
+  const bool only_reads = asked.kind() == Request::LOOK || asked.kind() == Request::FETCH ||
+                          asked.kind() == Request::RECALL;
+  if (asked.has_chunk() || asked.kind() == Request::ROLL_CALL || asked.kind() == Request::UNSEAT) {
+    assets_.require_room(kRoomLeft);
+  }
   const std::shared_ptr<ChunkLog> log = only_reads ? find(title) : open(title);
-  return (log ? log->answer(asked) : Reply()).SerializeAsString();
+  Reply reply = log ? log->answer(asked) : Reply();
+  if (log && asked.has_bid()) {
+    const std::scoped_lock lock(mutex_);
+    reply.set_yield(
+        bids_[title].is_outbid(asked.bid(), asked.block(), std::chrono::steady_clock::now()));
+  }
+  return reply.SerializeAsString();
 }
 
 std::shared_ptr<ChunkLog> Recordings::find(TitleId title) const {
@@ -63,6 +84,9 @@ std::shared_ptr<ChunkLog> Recordings::open(TitleId title) {
   if (std::shared_ptr<ChunkLog> log = find(title)) return log;
   if (!fs::exists(path_of(title))) assets_.require_room(kRoomLeft);
   auto log = std::make_shared<ChunkLog>(std::make_unique<LogFile>(path_of(title)));
+  files_[title] = file_at(path_of(title));
+  const auto seated = last_seated_in_.find(title);
+  if (seated != last_seated_in_.end() && seated->second != files_[title]) log->unseat();
   const std::scoped_lock lock(mutex_);
   return logs_[title] = std::move(log);
 }
@@ -74,19 +98,37 @@ std::vector<TitleId> Recordings::list() const {
 }
 
 void Recordings::scan() {
-  std::error_code gone;
-  for (const TitleId title : list()) {
-    if (!fs::exists(path_of(title), gone)) forget(title);
-  }
+  for (const TitleId title : list()) follow_path(title);
   for (const fs::path& file : assets_.files()) {
     const std::optional<TitleId> title = media::title_from_hex(file.stem().string());
     if (title && file.extension() == kExtension) open(*title);
   }
 }
 
+void Recordings::follow_path(TitleId title) {
+  std::unique_lock opening(opening_);
+  const std::shared_ptr<ChunkLog> former = find(title);
+  if (!former || file_at(path_of(title)) == files_[title]) return;
+  if (former->is_seated()) last_seated_in_[title] = files_[title];
+  forget(title);
+  opening.unlock();
+  // A file that a mount has hidden can be read until it is closed, and may have the only copies.
+  const BlockSet hidden = former->chosen();
+  for (BlockIndex block = 0; block < hidden.hull().until; ++block) {
+    std::optional<Chunk> chunk = open(title)->has(block) ? std::nullopt : former->read(block);
+    if (!chunk) continue;
+    Request lesson;
+    lesson.set_kind(Request::TEACH);
+    lesson.set_block(block);
+    *lesson.mutable_chunk() = *std::move(chunk);
+    answer(title, lesson.SerializeAsString());
+  }
+}
+
 void Recordings::remove(TitleId title) {
   const std::scoped_lock opening(opening_);
   fs::remove(path_of(title));
+  last_seated_in_.erase(title);
   forget(title);
 }
 
@@ -96,6 +138,8 @@ fs::path Recordings::path_of(TitleId title) const {
 
 void Recordings::forget(TitleId title) {
   const std::scoped_lock lock(mutex_);
+  files_.erase(title);
+  bids_.erase(title);
   logs_.erase(title);
   served_.erase(title);
 }

@@ -35,7 +35,9 @@ nlohmann::ordered_json describe_order(const capture::Order& order, Date now) {
                               {"until", in_utc(order.until_ms())},
                               {"keep_days", nullptr},
                               {"pictures", nullptr},
-                              {"feeds", feeds}};
+                              {"feeds", feeds},
+                              {"voters", std::vector(order.voters().begin(), order.voters().end())},
+                              {"lost_blocks", order.lost_blocks()}};
   if (order.has_keep_days()) json["keep_days"] = order.keep_days();
   if (order.has_format()) json["pictures"] = order.format().keeps_pictures() ? "kept" : "encoded";
   return json;
@@ -97,10 +99,14 @@ void add_capture(CLI::App& app) {
   CLI::App* stop = command.add_subcommand("stop", "End a recording now, or call it off");
   stop->add_option("name", wish.name, "The title's name")->required();
 
+  CLI::App* disks_gone = command.add_subcommand(
+      "disks-gone", "Go on without a recording's lost disks; what only they held becomes a gap");
+  disks_gone->add_option("name", wish.name, "The title's name")->required();
+
   command.callback([=, &command] {
     const std::string& name = options->wish.name;
     if (command.get_subcommands().empty() && (options->wish.urls.empty() || name.empty())) {
-      throw UsageError("give a feed's URL and --name, or one of list, extend and stop");
+      throw UsageError("give a feed's URL and --name, or one of list, extend, stop and disks-gone");
     }
     const cluster::Cluster cluster = load_cluster();
     capture::Desk desk(cluster::store_config(cluster));
@@ -109,6 +115,8 @@ void add_capture(CLI::App& app) {
       shown = desk.list();
     } else if (*extend) {
       shown = {desk.extend(name, options->extension)};
+    } else if (*disks_gone) {
+      shown = {desk.give_up_disks(name)};
     } else if (!*stop) {
       shown = {place_order(*options, cluster, desk)};
     } else if (const std::optional<capture::Order> stopped = desk.stop(name)) {

@@ -9,6 +9,8 @@
 #include "base/core/trouble.h"
 #include "base/io/loop.h"
 #include "film/capture/orders.h"
+#include "film/capture/steward.h"
+#include "film/recording/proposal.h"
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/survey.h"
@@ -190,7 +192,31 @@ void require_other_copies(const cluster::Cluster& cluster, const cluster::AdminC
       server.name.to_string(), directory.find(films.front())->name, films.size());
 }
 
-// A recording's three voters are fixed, and no other server can take their place.
+// A recording halts unless most of its voters can vote, however many servers have copies of it.
+void require_other_voters(const cluster::Cluster& cluster, const Node& server) {
+  constexpr Seconds kCatchUpIn = 5;
+  const store::StoreConfig store = cluster::store_config(cluster);
+  const auto refuse = [](const std::string& why) { throw Error("{}; --force goes ahead", why); };
+  for (const capture::Order& order : capture::Orders(store).read(refuse)) {
+    if (order.has_finished_ms() || std::ranges::count(order.voters(), server.name.id) == 0) {
+      continue;
+    }
+    capture::ServerAddresses others = store::Catalog(store).read_servers().servers;
+    others.erase(ServerId{server.name.id});
+    capture::CurrentPanel current;
+    recording::Panel& panel = current.of(order, others, cluster::load_keys(cluster));
+    const auto can_go_on = [&] {
+      const recording::Roll roll = panel.call_roll(recording::chosen_until(panel.call_roll(0)));
+      return recording::count_able(roll) >= recording::majority_of(roll.size());
+    };
+    if (comes_true(can_go_on, kCatchUpIn)) continue;
+    refuse(fmt::format(
+        "without {}, too few servers could vote on \"{}\", and its recording would halt",
+        server.name.to_string(), order.name()));
+  }
+}
+
+// A voter is replaced only once it has gone, and until then the recording has none to spare.
 void require_no_vote(const cluster::Cluster& cluster, ServerId server) {
   const auto refuse = [](const std::string& why) { throw Error("{}; --force goes ahead", why); };
   for (const capture::Order& order : capture::Orders(cluster::store_config(cluster)).read(refuse)) {
@@ -214,6 +240,7 @@ Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainO
           options.patience, "another drain has not yet begun");
     require_sound_peers(admin, peers_of(cluster, node), node);
     if (name.role == Role::kServer) require_other_copies(cluster, admin, node);
+    if (name.role == Role::kServer) require_other_voters(cluster, node);
     if (name.role == Role::kAccess) require_room_at_peers(admin, peers_of(cluster, node), node);
   }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "service/store/etcd/store_name.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/stored_orders.h"
 
@@ -37,15 +38,6 @@ bool can_be_merged(const std::string& orders) try {
   return true;
 } catch (const Error&) {
   return false;
-}
-
-// A store is named by the date at which a node first found it.
-std::string name_of_store(Client& client) {
-  while (true) {
-    if (const auto name = client.read(keys::kStoreName)) return name->value;
-    const std::string now = encode(date_now());
-    client.commit({when({has_value(keys::kStoreName, "")}, {put(keys::kStoreName, now)})});
-  }
 }
 
 }  // namespace
