@@ -75,14 +75,38 @@ struct Burst {
 };
 using Feed = std::vector<Burst>;
 
-// `clock_of` gives what the feed's clock reads at a picture. Its headers always say 25 a second.
-Feed make_feed(int group, const std::function<Ticks(int)>& clock_of, AVRational rate = {25, 1}) {
-  const Cadence cadence{group, rate.num, rate.den};
-  const ingest::Recipe recipe{
-      .timeline = {{.frames_per_block = group}},
-      .format = {.width = kSide, .height = kSide, .matrix = AVCOL_SPC_SMPTE170M},
-      .encoding = {{300, 100}}};
-  const av::Owned<AVCodecContext> encoder = ingest::open_encoder(recipe, "veryfast", "threads=1:");
+struct Coding {
+  AVRational rate{25, 1};  // the headers always say 25
+  VideoCodec codec = VideoCodec::kH264;
+  int b_frames = 0;
+  bool grainy = false;  // so that each picture takes several transport packets
+};
+
+av::Owned<AVCodecContext> open_encoder(int group, const Coding& coding) {
+  av::Owned<AVCodecContext> encoder = ts::make_encoder(coding.codec);
+  encoder->width = encoder->height = kSide;
+  encoder->pix_fmt = AV_PIX_FMT_YUV420P;
+  encoder->time_base = {1, 25};
+  encoder->framerate = {25, 1};
+  encoder->thread_count = 1;
+  ts::open_encoder(
+      *encoder, {{"preset", "veryfast"}},
+      fmt::format("keyint={}:scenecut=0:bframes={}:b-adapt=0:crf=18", group, coding.b_frames));
+  return encoder;
+}
+
+// In the rows between those that `number_on` reads.
+void add_grain(AVFrame& frame) {
+  Random random(frame.pts);
+  for (std::ptrdiff_t y = kSide / 2; y < kSide * 3 / 4; ++y) {
+    for (int x = 0; x < kSide; ++x) frame.data[0][y * frame.linesize[0] + x] = random.next();
+  }
+}
+
+// `clock_of` gives what the feed's clock reads at a picture.
+Feed make_feed(int group, const std::function<Ticks(int)>& clock_of, const Coding& coding = {}) {
+  const Cadence cadence{group, coding.rate.num, coding.rate.den};
+  const av::Owned<AVCodecContext> encoder = open_encoder(group, coding);
   std::int64_t samples = 0;
   const auto sounds = ingest::encode_sounds({.channels = 1, .kbps = 96}, [&] {
     av::Owned<AVFrame> frame(av_frame_alloc());
@@ -98,15 +122,20 @@ Feed make_feed(int group, const std::function<Ticks(int)>& clock_of, AVRational 
   int drawn = 0;
   av::Owned<AVFrame> picture;
   const auto next_picture = [&] {
-    return (picture = drawn < kPictures ? draw(drawn++) : nullptr).get();
+    picture = drawn < kPictures ? draw(drawn++) : nullptr;
+    if (picture && coding.grainy) add_grain(*picture);
+    return picture.get();
   };
   const std::array streams{ts::AudioStream{"eng", {}}};
   std::optional<ts::Muxer> muxer;
   ingest::Sounds::Timed sound = sounds->next().value();
   Feed feed;
   for (int number = 0; const auto coded = ingest::next_packet(*encoder, next_picture); ++number) {
-    if (number == 0 || clock_of(number) < clock_of(number - 1)) muxer.emplace(streams);
-    muxer->write_picture(clock_of(number), av::to_bytes(*coded));
+    if (number == 0 || clock_of(number) < clock_of(number - 1)) {
+      muxer.emplace(streams, coding.codec);
+    }
+    muxer->write_picture(clock_of(static_cast<int>(coded->pts)),
+                         clock_of(static_cast<int>(coded->dts)), av::to_bytes(*coded));
     for (; sound.time < cadence.time_of(number + 1); sound = sounds->next().value()) {
       const Ticks into = to_ticks(sound.time - cadence.time_of(number));
       if (into >= 0) muxer->write_sound(0, clock_of(number) + into, sound.bytes);
@@ -122,9 +151,34 @@ Feed steady_feed(int group, Ticks first = to_ticks(10)) {
                    [first](int number) { return first + to_ticks(kCadence.time_of(number)); });
 }
 
+Feed grainy_feed(int group, VideoCodec codec = VideoCodec::kH264) {
+  return make_feed(group, [](int number) { return to_ticks(10 + kCadence.time_of(number)); },
+                   {.codec = codec, .b_frames = 2, .grainy = true});
+}
+
 constexpr std::size_t kPacketBytes = 188;
 
 int pid_of(ByteView packet) { return boost::endian::load_big_u16(&packet[1]) & 0x1FFF; }
+
+constexpr int kPicturePid = 0x100;
+
+// A burst for each transport packet.
+Feed in_packets(const Feed& feed) {
+  Feed packets;
+  for (const Burst& burst : feed) {
+    for (auto at = burst.bytes.begin(); at != burst.bytes.end(); at += kPacketBytes) {
+      packets.push_back({burst.at, Bytes(at, at + kPacketBytes)});
+    }
+  }
+  return packets;
+}
+
+// The first transport packet of the picture that is sent as that number.
+Feed::iterator find_picture(Feed& packets, int number) {
+  return std::ranges::find_if(packets, [number](const Burst& packet) {
+    return packet.at >= kCadence.time_of(number) && pid_of(packet.bytes) == kPicturePid;
+  });
+}
 
 // `burst_of` gives the burst to which each one's sound moves, or nothing if that sound is lost.
 Feed move_sound(const Feed& feed, const std::function<std::optional<int>(int)>& burst_of) {
@@ -191,7 +245,7 @@ class Ear {
         [&] { return to_date(kBegins + now); });
     do {
       packets_.push_back(reader.next());
-    } while (packets_.back().coded || next < feed.size());
+    } while (packets_.back().coded || now < feed.back().at + kSilence || next < feed.size());
   }
 
   void hear_until(Date date) {
@@ -216,6 +270,7 @@ struct Recording {
   std::vector<int> pictures;
   std::vector<float> sound;
   int kept = 0;
+  int flawed = 0;  // but for the last block, in which the feed ends
   Format format;
 };
 
@@ -256,6 +311,7 @@ Recording record(const std::vector<Feed>& feeds, Seconds length, Ticks to_stretc
     if (layouts[writer].cursor.flawed()) writer = (writer + 1) % ears.size();
     const Cutter::Block made = ears[writer].cutter.cut(order, block, layouts[writer]);
     cursor = made.cursor;
+    recording.flawed += cursor.flawed() && block + 1 < timeline.blocks() ? 1 : 0;
     recording.kept += made.kept ? 1 : 0;
     for (const ts::Frame& frame : ts::unwrap_block(made.play)) {
       decode(av::to_packet(frame.picture).get());
@@ -467,12 +523,11 @@ TEST_P(AFeed, WithFewTimestampsKeepsEveryPicture) {
 
 TEST_P(AFeed, StampedInMillisecondsHasItsTrueRate) {
   for (const AVRational rate : {AVRational{60, 1}, {60'000, 1001}, {30'000, 1001}, {24, 1}}) {
-    Feed feed = make_feed(
-        GetParam(),
-        [rate](int number) {
-          return to_ticks(10 + std::round(1000 * number / av_q2d(rate)) / 1000);
-        },
-        rate);
+    Feed feed = make_feed(GetParam(),
+                          [rate](int number) {
+                            return to_ticks(10 + std::round(1000 * number / av_q2d(rate)) / 1000);
+                          },
+                          {.rate = rate});
     for (int number = 0; number < kPictures; ++number) feed[number].at = number / av_q2d(rate);
     const Recording recording = record({feed}, 2);
     EXPECT_EQ(recording.format.rate_num(), rate.num);
@@ -493,6 +548,81 @@ TEST_P(AFeed, ThatDropsOutAfterADelayLeavesAGapOfTheTrueLength) {
   const std::ptrdiff_t last = frame_of(recording, kPictures - 1);
   EXPECT_EQ(recording.pictures.at(last + 30), kSlate);
   EXPECT_EQ(recording.pictures.at(last + 62), 1);
+}
+
+void expect_flawless(const Recording& recording) {
+  EXPECT_EQ(recording.pictures, numbers(0, kPictures));
+  EXPECT_EQ(recording.flawed, 0);
+  EXPECT_LT(worst_of_sound(recording, 5, kPictures - 5), kInaudible);
+}
+
+TEST_P(AFeed, WhosePacketsComeTwiceIsFlawless) {
+  const Feed packets = in_packets(grainy_feed(GetParam()));
+  for (const std::ptrdiff_t together : {1, 7}) {
+    Feed feed;
+    for (auto at = packets.begin(); at != packets.end(); ++at) {
+      if ((at - packets.begin()) % 50 == 49) feed.insert(feed.end(), at - together, at);
+      feed.push_back(*at);
+    }
+    expect_flawless(record({feed}, kLength));
+  }
+}
+
+TEST_P(AFeed, ThatStallsInOrBetweenPicturesIsFlawless) {
+  const Feed packets = in_packets(grainy_feed(GetParam()));
+  for (const auto& [number, into] : {std::pair(120, 2), {119, 1}, {121, 1}, {122, 0}}) {
+    SCOPED_TRACE(number);
+    Feed feed = packets;
+    for (Burst& packet : std::span(find_picture(feed, number) + into, feed.end())) {
+      packet.at = std::max(packet.at, kCadence.time_of(number) + 0.7);
+    }
+    expect_flawless(record({feed}, kLength));
+  }
+}
+
+TEST_P(AFeed, ThatMovesToOtherPidsIsFlawless) {
+  Feed feed = grainy_feed(GetParam());
+  for (Burst& burst : std::span(feed).subspan(120)) {
+    edit_tables(burst, [](std::span<std::uint8_t> table) {
+      const std::span streams = table.subspan(12 + table[11]);
+      table[5] += 2;  // the version
+      table[8] = streams[1] = streams[6 + streams[4]] = 0xE2;
+    });
+    for (std::size_t at = 0; at < burst.bytes.size(); at += kPacketBytes) {
+      if ((burst.bytes[at + 1] & 0x1F) == 1) ++burst.bytes[at + 1];
+    }
+  }
+  expect_flawless(record({feed}, kLength));
+}
+
+TEST_P(AFeed, WithBytesBetweenItsPacketsIsFlawless) {
+  for (const std::size_t size : {192, 204}) {
+    Feed feed = in_packets(steady_feed(GetParam()));
+    for (Burst& packet : feed) packet.bytes.resize(size);
+    expect_flawless(record({feed}, kLength));
+  }
+}
+
+// HEVC's decoder reports no damage, so only the counters can tell.
+TEST_P(AFeed, ThatLosesPartOfAKeyFrameIsFlawedForThatWholeGroup) {
+  Feed feed = in_packets(grainy_feed(GetParam(), VideoCodec::kHevc));
+  const Feed whole = feed;
+  feed.erase(find_picture(feed, 120) + 2);
+  EXPECT_EQ(record({feed}, kLength).flawed, (GetParam() + 11) / 12);
+  expect_flawless(record({feed, whole}, kLength));
+}
+
+TEST_P(AFeed, WhosePicturesAloneDropOutShowsNoOldOneAfterTheSlate) {
+  Feed feed = in_packets(grainy_feed(GetParam()));
+  const int first = 120 - (GetParam() == 12 ? 48 : 40);
+  std::erase_if(feed, [first](const Burst& packet) {
+    return pid_of(packet.bytes) == kPicturePid && packet.at >= kCadence.time_of(first) &&
+           packet.at < kCadence.time_of(120);
+  });
+  const Recording recording = record({feed}, kLength);
+  EXPECT_EQ(frame_of(recording, first - 1), first - 1);
+  EXPECT_EQ(recording.pictures.at(119), kSlate);
+  EXPECT_EQ(frame_of(recording, 120), 120);
 }
 
 INSTANTIATE_TEST_SUITE_P(Groups, AFeed, testing::Values(12, 40));

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/core/random.h"
+#include "film/capture/feed/rtp.h"
 #include "film/capture/feed/url.h"
 #include "film/capture/turn.h"
 

@@ -60,6 +60,7 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
       continue;
     }
     const Stamp& picture = pictures[next];
+    layout.ran_dry |= picture.provisional;
     const Ticks early = early_by(picture);
     const bool on_time = std::abs(early) < step / 2 + 2;
     if (!on_time || picture.damaged) cursor.set_flawed(true);

@@ -15,6 +15,8 @@ struct Stamp {
   Date arrival;
   std::int64_t since_key = 0;  // pictures, in the order of showing
   bool damaged = false;
+  bool provisional =
+      false;  // it was forced out by a break, and is decoded again if the feed goes on
 };
 
 // Which picture of the feed each frame of one block shows.

@@ -27,10 +27,18 @@ class PictureReel {
   struct Sent {
     FeedPacket packet;
     std::int64_t number = 0;
+    bool damaged = false;  // by a loss in it, or since the key frame before it
+    bool shown = false;    // its picture has left the decoder
   };
 
   bool decode_one();
-  void receive();
+  void resume_with(const FeedPacket& packet);
+  void take_back_provisional();
+  void remember(FeedPacket packet);
+  void send(const Sent& sent);
+  void receive(bool provisional);
+  Sent* find_sent(std::int64_t number);
+  bool is_in_decoder(Ticks pts) const;
   void flush();
 
   Backlog waiting_;
@@ -38,8 +46,9 @@ class PictureReel {
   std::deque<Picture> decoded_;
   std::optional<ingest::Decoder> decoder_;
   AVCodecID codec_ = AV_CODEC_ID_NONE;
-  std::vector<FeedPacket> group_;  // since the last key frame
-  std::deque<Sent> unshown_;       // in the decoder
+  std::deque<Sent> sent_;      // all that the next pictures may refer to
+  std::int64_t last_key_ = 0;  // the number of that packet
+  std::optional<Stamp> last_dropped_;
   AVRational declared_rate_{0, 1};
   std::int64_t packets_ = 0;
   std::int64_t since_key_ = 0;

@@ -33,6 +33,11 @@ void PictureTimer::pass(Picture picture, std::deque<Picture>& timed) {
   timed.push_back(std::move(picture));
 }
 
+void PictureTimer::rewind_to(Ticks time) {
+  last_stamp_ = time;
+  fields_ = 2;
+}
+
 void PictureTimer::measure(Ticks stamp) {
   const Ticks passed = ticks_between(last_stamp_.value_or(stamp), stamp);
   if (passed > 0 && fields_ > 0) {

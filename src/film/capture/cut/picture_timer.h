@@ -13,6 +13,8 @@ class PictureTimer {
   // Takes pictures in the order of showing, and adds them to `timed`. Until two timestamps have
   // shown the pace, it holds back the pictures that need it.
   void pass(Picture picture, std::deque<Picture>& timed);
+  // The pictures after the one of this time have been taken back, and will be passed again.
+  void rewind_to(Ticks time);
 
  private:
   void measure(Ticks stamp);

@@ -3,13 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace kvod::capture {
-namespace {
-
-// Longer than any feed rests between pictures, and short enough that the last ones before a
-// dropout are still recorded in their own time.
-constexpr Duration kSilence = std::chrono::milliseconds(500);
-
-}  // namespace
 
 Listener::Listener(Ports& ports, const FeedUrl& url, std::function<Date()> date)
     : url_(url),
@@ -48,14 +41,29 @@ void Listener::read(const std::stop_token& stop) {
   }
 }
 
+// A datagram's MPEG-TS. Empty at a silence.
+std::optional<Bytes> Listener::next_in_order(const std::stop_token& stop) {
+  for (;;) {
+    if (std::optional<Bytes> payload = rtp_.next_payload()) return payload;
+    const bool is_waiting = rtp_.is_waiting();
+    std::optional<FeedDatagram> next =
+        tap_.next(is_waiting ? RtpSequencer::kPatience : FeedReader::kSilence, stop);
+    if (!next && !is_waiting) return std::nullopt;
+    if (!next) {
+      rtp_.give_up_waiting();
+    } else if (url_.source == 0 || next->sender == url_.source) {
+      if (!url_.is_rtp && !is_rtp_of_mpeg_ts(next->bytes)) return std::move(next->bytes);
+      rtp_.add(next->bytes, next->arrival);
+    }
+  }
+}
+
 std::size_t Listener::receive(std::span<std::uint8_t> out, const std::stop_token& stop) {
   while (unread_.empty()) {
-    std::optional<FeedDatagram> next = tap_.next(kSilence, stop);
+    std::optional<Bytes> next = next_in_order(stop);
     if (!next) return 0;
-    if (url_.source != 0 && next->sender != url_.source) continue;
-    datagram_ = std::move(next->bytes);
+    datagram_ = std::move(*next);
     unread_ = datagram_;
-    if (url_.is_rtp) unread_ = rtp_payload(unread_);
   }
   const std::size_t count = std::min(out.size(), unread_.size());
   std::ranges::copy(unread_.first(count), out.begin());

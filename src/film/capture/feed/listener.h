@@ -5,6 +5,7 @@
 
 #include "film/capture/feed/backlog.h"
 #include "film/capture/feed/port.h"
+#include "film/capture/feed/rtp.h"
 
 namespace kvod::capture {
 
@@ -21,11 +22,13 @@ class Listener {
  private:
   void listen(const std::stop_token& stop);
   void read(const std::stop_token& stop);
+  std::optional<Bytes> next_in_order(const std::stop_token& stop);
   std::size_t receive(std::span<std::uint8_t> out, const std::stop_token& stop);
 
   FeedUrl url_;
   std::function<Date()> date_;
   Tap tap_;
+  RtpSequencer rtp_;
   Bytes datagram_;
   ByteView unread_;
   mutable std::mutex mutex_;  // guards the next two

@@ -15,6 +15,7 @@ namespace kvod::capture {
 struct FeedDatagram {
   std::uint32_t sender = 0;
   Bytes bytes;
+  Time arrival = std::chrono::steady_clock::now();
 };
 
 class Tap;

@@ -6,15 +6,34 @@ namespace kvod::capture {
 
 // FFmpeg asks again for each packet that it gives up at the end, and must not wait each time.
 FeedReader::FeedReader(av::Source source, std::function<Date()> date)
-    : stretches_(std::move(source), std::bind_front(&FeedReader::records, this)),
-      source_([this, date = std::move(date)](std::span<std::uint8_t> out) {
-        const std::size_t got = is_silent_ ? 0 : stretches_.read(out);
+    : date_(std::move(date)),
+      transport_(std::bind_front(&FeedReader::hear, this, std::move(source)),
+                 std::bind_front(&FeedReader::records, this)),
+      source_([this](std::span<std::uint8_t> out) {
+        const std::size_t got = is_silent_ ? 0 : transport_.read(out);
         is_silent_ = got == 0;
-        if (!is_silent_) heard_at_ = date();
         return got;
       }) {}
 
+std::size_t FeedReader::hear(const av::Source& source, std::span<std::uint8_t> out) {
+  const std::size_t got = have_pictures_stopped() ? 0 : source(out);
+  if (got == 0) {
+    picture_heard_at_.reset();
+  } else {
+    heard_at_ = date_();
+  }
+  return got;
+}
+
+// Tables, sound and padding may go on without them.
+bool FeedReader::have_pictures_stopped() {
+  const std::int64_t packets = transport_.stream(picture_pid_).clear_packets();
+  if (std::exchange(picture_packets_, packets) != packets) picture_heard_at_ = heard_at_;
+  return picture_heard_at_ && heard_at_ > *picture_heard_at_ + kSilence;
+}
+
 bool FeedReader::open() {
+  origin_ = transport_.position();
   io_ = av::read_from(source_);
   AVFormatContext* format = avformat_alloc_context();
   format->pb = io_.get();
@@ -30,11 +49,10 @@ bool FeedReader::open() {
 }
 
 FeedPacket FeedReader::next() {
-  for (;; format_.reset()) {
-    if (std::optional<FeedPacket> packet = next_of_stretch()) return std::move(*packet);
-    is_silent_ = false;
-    if (!stretches_.begin_next_stretch()) return {.arrival = heard_at_};
-  }
+  if (std::optional<FeedPacket> packet = next_of_stretch()) return std::move(*packet);
+  is_silent_ = false;
+  if (transport_.resume()) format_.reset();
+  return {.arrival = heard_at_};
 }
 
 std::optional<FeedPacket> FeedReader::next_of_stretch() {
@@ -44,8 +62,18 @@ std::optional<FeedPacket> FeedReader::next_of_stretch() {
       io_->eof_reached = 0;
       break;
     }
-    FeedPacket packet{.arrival = heard_at_};
-    if (!label(*format_->streams[coded->stream_index], packet)) continue;
+    const AVStream& stream = *format_->streams[coded->stream_index];
+    FeedPacket packet{.arrival = heard_at_, .provisional = is_silent_};
+    if (!label(stream, packet)) continue;
+    if (!packet.sound_track) picture_pid_ = stream.id;
+    // FFmpeg's own mark of a loss lands on the picture before the one that has suffered it.
+    if (coded->pos >= 0) {
+      Continuity& continuity = transport_.stream(stream.id);
+      const std::int64_t position = origin_ + coded->pos;
+      packet.loss = is_silent_ && continuity.may_be_unfinished(position)
+                        ? Loss::kWithin
+                        : continuity.loss_at(position);
+    }
     if (coded->pts != AV_NOPTS_VALUE) coded->pts = wrap(coded->pts);
     coded->dts = AV_NOPTS_VALUE;
     packet.coded = std::move(coded);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "film/capture/feed/clock.h"
-#include "film/capture/feed/codec_watch.h"
+#include "film/capture/feed/transport.h"
 #include "film/media/ts/libav.h"
 
 namespace kvod::capture {
@@ -14,29 +14,45 @@ struct FeedPacket {
   AVCodecID codec = AV_CODEC_ID_NONE;
   std::string language;
   Date arrival;
-  std::shared_ptr<const AVPacket> coded;  // its time is wrapped. Null: the feed has fallen silent
+  std::shared_ptr<const AVPacket> coded;  // its time is wrapped. Null: a break in the feed
+  Loss loss = Loss::kNone;
+  // It was given up at a break in the feed. If it was not whole, and the rest comes, it comes
+  // again.
+  bool provisional = false;
 };
 
 // Takes MPEG-TS apart as it comes, with no probing, so that it holds nothing back for long.
 class FeedReader {
  public:
-  // `source` gives 0 once the feed has been silent for a while, and is asked again after that.
+  // Longer than any feed rests between pictures, and short enough that the last ones before a
+  // dropout are still recorded in their own time.
+  static constexpr std::chrono::milliseconds kSilence{500};
+
+  // `source` gives 0 once the feed has been silent for so long, and is asked again after that.
   FeedReader(av::Source source, std::function<Date()> date);
   FeedReader(const FeedReader&) = delete;
 
-  // Blocks. At a silence it gives all that it has, and then a packet with no contents.
+  // Blocks. When the pictures stop or the tables change, it gives all that it has, and then a
+  // packet with no contents.
   FeedPacket next();
 
  private:
+  std::size_t hear(const av::Source& source, std::span<std::uint8_t> out);
+  bool have_pictures_stopped();
   bool open();
   std::optional<FeedPacket> next_of_stretch();
   bool records(int pid) const;
   bool label(const AVStream& stream, FeedPacket& packet) const;
 
-  CodecWatch stretches_;
+  std::function<Date()> date_;
+  Transport transport_;
   av::Source source_;
   Date heard_at_;
   bool is_silent_ = false;
+  int picture_pid_ = -1;
+  std::int64_t picture_packets_ = 0;
+  std::optional<Date> picture_heard_at_;  // empty during a break
+  std::int64_t origin_ = 0;               // the transport's position where the demultiplexer began
   av::Owned<AVIOContext> io_;
   av::Owned<AVFormatContext> format_;
 };

@@ -2,7 +2,6 @@
 
 #include <arpa/inet.h>
 
-#include <boost/endian/conversion.hpp>
 #include <regex>
 
 #include "base/core/error.h"
@@ -36,22 +35,6 @@ FeedUrl FeedUrl::parse(std::string_view text) {
           .address = {ip_in(2), static_cast<std::uint16_t>(port)},
           .source = ip_in(1),
           .interface = ip_in(4)};
-}
-
-// RFC 3550, 5.1 and 5.3.1.
-ByteView rtp_payload(ByteView datagram) {
-  constexpr std::size_t kHeaderBytes = 12;
-  if (datagram.size() < kHeaderBytes || datagram[0] >> 6 != 2) return {};
-  const bool padded = (datagram[0] & 0x20) != 0;
-  const bool extended = (datagram[0] & 0x10) != 0;
-  std::size_t header = kHeaderBytes + std::size_t{4} * (datagram[0] & 0x0F);
-  if (extended) {
-    if (header + 4 > datagram.size()) return {};
-    header += 4 + std::size_t{4} * boost::endian::load_big_u16(&datagram[header + 2]);
-  }
-  const std::size_t padding = padded ? datagram.back() : 0;
-  if (header + padding > datagram.size()) return {};
-  return datagram.subspan(header, datagram.size() - header - padding);
 }
 
 }  // namespace kvod::capture

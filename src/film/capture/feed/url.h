@@ -17,7 +17,4 @@ struct FeedUrl {
   std::uint32_t interface = 0;  // the local address at which a group is joined, if any
 };
 
-// Empty if the datagram is not RTP.
-ByteView rtp_payload(ByteView datagram);
-
 }  // namespace kvod::capture

@@ -27,6 +27,14 @@ inline std::size_t adaptation_bytes(ByteView packet) {
   return (packet[3] & kHasAdaptation) != 0 ? 1 + packet[kHeaderBytes] : 0;
 }
 
+inline bool begins_unit(ByteView packet) { return (packet[1] & kUnitStart >> 8) != 0; }
+
+// Empty if it has none, or claims more adaptation than it has room for.
+inline ByteView payload_of(ByteView packet) {
+  if ((packet[3] & kHasPayload) == 0) return {};
+  return packet.subspan(std::min(kHeaderBytes + adaptation_bytes(packet), packet.size()));
+}
+
 inline void write_header(std::uint8_t* packet, Pid pid, std::uint8_t flags_and_counter) {
   packet[0] = kSyncByte;
   boost::endian::store_big_u16(packet + 1, pid);
