@@ -14,7 +14,9 @@ from apps import APPS, Manifest, app_in_chromium, ask_for_key, boxes, cmaf_url, 
 from browsers import READ_PITCH, Page, chromium
 from film_checks import ffmpeg, make_film, make_small_film
 from harness import wait_until
-from players import Fetcher, hls_url, restart_gateway, rtsp_url, save_place, stored_place
+from players import (Fetcher, connect, hls_url, restart_gateway, rtsp_url, save_place,
+                     stored_place)
+from test_recognition import package
 from viewing import FPS, FRAMES, TITLE, TONES_HZ, Watcher, counter_film, token
 
 WIDEVINE = uuid.UUID("edef8ba9-79d6-4ace-a3c8-27dcd51d21ed")
@@ -182,6 +184,10 @@ def test_only_a_box_gets_it_without_encryption(cluster, tmp_path):
             assert manifest.get(f"{folder}/{name}")[0] == 403
     probe = ["ffprobe", "-rtsp_transport", "tcp", rtsp_url(cluster, next(subscribers))]
     assert b"is protected" in subprocess.run(probe, capture_output=True).stderr
+    with connect(cluster, "address") as line:
+        line.sendall(f"SETUP {probe[-1]} RTSP/1.0\r\nCSeq: 1\r\n"
+                     "Transport: RTP/AVP/TCP;unicast;interleaved=0-1\r\n\r\n".encode())
+        assert line.recv(4096).startswith(b"RTSP/1.0 403")
     with chromium() as driver:
         driver.get(f"http://{cluster.nodes['gateway:0']['second_address']}/")
         assert "is protected" in driver.execute_async_script("""
@@ -191,6 +197,19 @@ def test_only_a_box_gets_it_without_encryption(cluster, tmp_path):
             "token": token(cluster, next(subscribers)), "title": TITLE})
     Watcher(cluster, next(subscribers), tmp_path / "box.ts").quit()
     assert (tmp_path / "box.ts").stat().st_size > 0
+
+
+def test_only_a_token_that_is_marked_as_a_boxs_gets_the_titles_key(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "marked.mp4", 1), "--protect", "--label", "a")
+    for flags, refusal in [([], "not a set-top box's"), (["--allow", "a"], "not a set-top box's"),
+                           (["--box", "--allow", "b"], "does not allow"),
+                           (["--box"], ""), (["--box", "--allow", "a"], "")]:
+        subscriber = next(subscribers)
+        copy = tmp_path / f"{subscriber}.ts"
+        done = cluster.kvod("watch", "marked", "--token", token(cluster, subscriber, *flags),
+                            "--output", copy, expect=1 if refusal else 0)
+        assert refusal in done.stderr
+        assert (copy.exists() and copy.stat().st_size > 0) == (not refusal)
 
 
 def write_cpix(file, system, times=1):
@@ -273,3 +292,46 @@ def test_no_ingest_takes_protection_away_or_changes_its_keys(cluster, tmp_path):
     assert protection_of(cluster, "kept") == before
     cluster.kvod("titles", "unprotect", "kept")
     wait_until(lambda: Fetcher(hls_url(cluster, next(subscribers), title="kept")).status == 200)
+
+
+def test_a_package_that_asks_for_encryption_gets_no_clearkey_licence(cluster, tmp_path):
+    cluster.kvod("ingest", package(tmp_path / "Studio", "Studio", "STUDIO", Encryption="Y"))
+    secret = token(cluster, next(subscribers))
+    manifest = Manifest(dash_url(cluster, 0, title="Studio", secret=secret))
+    assert ask_for_key(cluster, secret, manifest.key_id(0))[0] == 403
+    assert manifest.get(manifest.names(0, [])[0].replace(".mp4", ".key"))[0] == 403
+    cluster.kvod("titles", "protect", "Studio")
+    assert protection_of(cluster, "Studio")["clearkey"]
+
+
+def coded_element(name, text):
+    return f"<{name}>{base64.b64encode(text.encode()).decode()}</{name}>"
+
+
+@pytest.mark.parametrize("name, signals, scheme, tag", [
+    ("no-system", None, "cbcs", None),
+    ("no-tag", "", "cbcs", None),
+    ("speke", coded_element("URIExtXKey", "skd://1") + coded_element("KeyFormat", "f"), "cbcs",
+     b'METHOD=SAMPLE-AES,URI="skd://1",KEYFORMAT="f",KEYFORMATVERSIONS="1"'),
+    ("counter", coded_element("HLSSignalingData", '#EXT-X-KEY:METHOD=SAMPLE-AES-CTR,URI="a"'),
+     "cenc", b'METHOD=SAMPLE-AES-CTR,URI="a"'),
+], ids=["no-system", "no-tag", "speke", "counter"])
+def test_hls_names_the_right_key_and_cipher_or_is_refused(
+        cluster, tmp_path, name, signals, scheme, tag):
+    kid = f'kid="{uuid.UUID(int=1)}"'
+    parts = f"<ContentKey {kid}>{coded_element('PlainValue', 16 * 'k')}</ContentKey>"
+    if signals is not None:
+        parts += f'<DRMSystem {kid} systemId="{WIDEVINE}">{signals}</DRMSystem>'
+    (tmp_path / "keys.xml").write_text(f"<CPIX>{parts}</CPIX>")
+    keys = "--cpix", tmp_path / "keys.xml"
+    cluster.kvod("ingest", make_small_film(tmp_path / f"{name}.mp4", 1), "--protect", *keys)
+    protection = protection_of(cluster, name)
+    assert (protection["scheme"], protection["clearkey"]) == (scheme, False)
+    manifest = Manifest(dash_url(cluster, next(subscribers), title=name))
+    assert fetch(cmaf_url(cluster, next(subscribers), title=name))[0] == (200 if tag else 403)
+    if tag:
+        playlist = manifest.get(manifest.names(0, [])[0][:-3] + "m3u8")[1]
+        assert re.findall(rb"#EXT-X-KEY:(.*)", playlist) == [tag]
+    if scheme == "cenc":
+        refused = cluster.kvod("titles", "protect", name, *keys, "--scheme", "cbcs", expect=1)
+        assert "is for cenc" in refused.stderr

@@ -64,6 +64,16 @@ def test_a_released_box_is_told_that_it_cannot_play_hevc(tmp_path):
     assert box.returncode != 0 and "HEVC, which this player cannot show" in box.stderr
 
 
+def test_a_released_box_plays_a_protected_film_with_a_boxs_token(tmp_path):
+    with Cluster(tmp_path / "state") as cluster:
+        cluster.kvod("ingest", "--protect", make_small_film(tmp_path / "new.mp4", 1))
+        app, box = (subprocess.run(
+            [BOX, *cluster.status("access:0")["address"].split(":"), token(cluster, *whose), "new"],
+            capture_output=True, timeout=60) for whose in ([1], [2, "--box"]))
+    assert not app.stdout and b"not a set-top box's" in app.stderr
+    assert box.returncode == 0 and box.stdout
+
+
 def test_the_places_and_bookmarks_that_it_stored_open_whole(tmp_path):
     with Cluster(tmp_path) as cluster:
         cluster.kvod("restore", f"{SAMPLE}.backup")

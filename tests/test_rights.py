@@ -77,9 +77,11 @@ def test_orders_given_since_the_backup_outlast_a_restore(machines, tmp_path):
 ASK_FROM_AFAR = """
 import http.client, pathlib, subprocess, sys
 from harness import Cluster
+from players import configure_gateway
 from viewing import token
 subprocess.run("ip link set lo up && ip address add 192.0.2.1/32 dev lo", shell=True, check=True)
 with Cluster(pathlib.Path(sys.argv[1])) as cluster:
+    configure_gateway(cluster, "clear_tokens = true")
     password = {"Authorization": "Bearer " + token(cluster, "--admin")}
     for node, path in ("access:0", "/status"), ("gateway:0", "/api/console"):
         for source in "127.0.0.1", "192.0.2.1":
@@ -90,9 +92,54 @@ with Cluster(pathlib.Path(sys.argv[1])) as cluster:
 """
 
 
-def test_the_admin_password_is_not_taken_in_the_clear_from_another_machine(tmp_path):
+WATCH_FROM_AFAR = """
+import pathlib, socket, subprocess, sys
+from film_checks import make_small_film
+from harness import Cluster
+from players import configure_gateway
+from viewing import token
+subprocess.run("ip link set lo up && ip address add 192.0.2.1/32 dev lo", shell=True, check=True)
+folder = pathlib.Path(sys.argv[1])
+with Cluster(folder / "state") as cluster:
+    cluster.kvod("ingest", make_small_film(folder / "film.mp4", 1))
+    secret = token(cluster, 1)
+    def ask(source):
+        for port, *lines in [
+                ("address", f"DESCRIBE rtsp://kvod/film?token={secret} RTSP/1.0", "CSeq: 1"),
+                ("address", f"SETUP rtsp://kvod/film?token={secret} RTSP/1.0", "CSeq: 1",
+                 "Transport: RTP/AVP/TCP;unicast;interleaved=0-1"),
+                ("second_address", f"GET /hls/film/index.m3u8?token={secret} HTTP/1.1"),
+                ("second_address", "GET /api/titles HTTP/1.1", f"Authorization: Bearer {secret}"),
+                ("second_address", "GET / HTTP/1.1"),
+                ("second_address", "GET /api/play HTTP/1.1", "Host: kvod", "Connection: Upgrade",
+                 "Upgrade: websocket", "Sec-WebSocket-Version: 13", "Sec-WebSocket-Key: a2V5"),
+                ("second_address", "GET /health HTTP/1.1")]:
+            address = cluster.nodes["gateway:0"][port].split(":")
+            with socket.create_connection(address, source_address=(source, 0)) as line:
+                line.sendall("\\r\\n".join([*lines, "", ""]).encode())
+                answer = line.recv(4096).decode()
+            print(answer.split()[1] + "!" * ("clear_tokens" in answer), end=" ")
+        print()
+    ask("192.0.2.1")
+    ask("127.0.0.1")
+    configure_gateway(cluster, "clear_tokens = true")
+    ask("192.0.2.1")
+"""
+
+
+def run_in_a_network_of_its_own(script, folder):
     environment = {**os.environ, "KVOD": KVOD, "PYTHONPATH": str(ROOT / "tests"),
                    "PATH": os.environ["PATH"] + ":/usr/sbin"}
-    asked = subprocess.run(["unshare", "-rn", sys.executable, "-B", "-c", ASK_FROM_AFAR, tmp_path],
-                           env=environment, capture_output=True, text=True)
+    return subprocess.run(["unshare", "-rn", sys.executable, "-B", "-c", script, folder],
+                          env=environment, capture_output=True, text=True)
+
+
+def test_a_token_is_taken_in_the_clear_from_another_machine_only_if_the_entry_says_so(tmp_path):
+    asked = run_in_a_network_of_its_own(WATCH_FROM_AFAR, tmp_path)
+    served = "200 200 200 200 200 101 200 "
+    assert asked.stdout.splitlines() == [6 * "403! " + "200 ", served, served], asked.stderr
+
+
+def test_the_admin_password_is_not_taken_in_the_clear_from_another_machine(tmp_path):
+    asked = run_in_a_network_of_its_own(ASK_FROM_AFAR, tmp_path)
     assert asked.stdout.split() == ["200", "403", "200", "403"], asked.stderr

@@ -13,7 +13,10 @@ bool cpix_file(Dice& dice) try {
                systemId="00000000-0000-0000-0000-000000000000">
       <PSSH>AAAAIHBzc2gAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=</PSSH>
       <ContentProtectionData>PGEvPg==</ContentProtectionData>
-      <HLSSignalingData>I0VYVC1YLUtFWTpB</HLSSignalingData></DRMSystem></CPIX>)";
+      <HLSSignalingData>I0VYVC1YLUtFWTpB</HLSSignalingData></DRMSystem>
+    <DRMSystem kid="00000000-0000-0000-0000-000000000001"
+               systemId="94ce86fb-07ff-4f43-adb8-93d2fa968ca2">
+      <URIExtXKey>c2tkOi8vYQ==</URIExtXKey><KeyFormat>YQ==</KeyFormat></DRMSystem></CPIX>)";
   mutate_text(dice, text);
   const Protection protection = ingest::parse_cpix(text);
   for (const DrmSystem& system : protection.picture_key().systems) {

@@ -43,8 +43,19 @@ struct Protection {
       "this film is protected, so it plays only encrypted, by manifest.mpd or cmaf.m3u8";
 
   const char* scheme_name() const { return scheme == Scheme::kCbcs ? "cbcs" : "cenc"; }
+  const char* hls_method() const {
+    return scheme == Scheme::kCbcs ? "SAMPLE-AES" : "SAMPLE-AES-CTR";
+  }
   const ContentKey& picture_key() const { return keys.front(); }
   const ContentKey& sound_key() const { return keys.back(); }
+  // Leaves the keys, so that only boxes and a vendor's players get the film.
+  void end_trial() {
+    licensor = Licensor::kVendors;
+    for (ContentKey& key : keys) {
+      std::erase_if(key.systems,
+                    [](const DrmSystem& each) { return each.id == DrmSystem::kCommon; });
+    }
+  }
   bool operator==(const Protection&) const = default;
 
   Scheme scheme = Scheme::kCbcs;

@@ -44,6 +44,13 @@ asio::awaitable<void> Channel::offer_tls(asio::ssl::context& context) {
   co_await tls_->async_handshake(asio::ssl::stream_base::server, asio::use_awaitable);
 }
 
+bool Channel::is_private() const {
+  boost::system::error_code gone;
+  const boost::asio::ip::address peer = socket_.remote_endpoint(gone).address();
+  return is_encrypted() ||
+         (!gone && (peer.is_loopback() || peer == socket_.local_endpoint(gone).address()));
+}
+
 void Channel::set_watching(bool watching) {
   if (watching) return place_.reset();
   if (place_) return;

@@ -28,6 +28,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Goes on in TLS if that is what the peer begins with.
   boost::asio::awaitable<void> offer_tls(boost::asio::ssl::context& context);
   bool is_encrypted() const { return tls_.has_value(); }
+  // No other machine can read it: it is encrypted, or its peer is on this one.
+  bool is_private() const;
 
   // What Asio and Beast need of a stream.
   using executor_type = Socket::executor_type;

@@ -23,6 +23,15 @@ std::optional<Key> billing_key_of(const auth::Token& token, const auth::Keys& ke
   return std::nullopt;
 }
 
+// While the billing key is being changed, the access nodes may have only the token's own.
+auth::Token gateways_copy(const auth::Token& token, const auth::Keys& keys) {
+  const std::optional<Key> key = billing_key_of(token, keys);
+  if (!key) return token;
+  auth::Terms terms = token.claim.terms.value_or(auth::Terms{});
+  terms.is_gateways = true;
+  return auth::Token::issue(*key, {token.claim.subscriber, token.claim.expires, std::move(terms)});
+}
+
 std::optional<Pass> Pass::parse(std::string_view text, const auth::Keys& keys) {
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(std::string(text), absl::MaxSplits('.', 1));

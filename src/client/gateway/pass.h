@@ -6,6 +6,9 @@ namespace kvod::gateway {
 
 // The billing key that a token was made with. Empty if the token is false, or that key withdrawn.
 std::optional<Key> billing_key_of(const auth::Token& token, const auth::Keys& keys);
+// The same token for a box in the gateway, to which a node gives a protected film's key. A token
+// that is not genuine comes back as it was.
+auth::Token gateways_copy(const auth::Token& token, const auth::Keys& keys);
 
 // A viewing's grant in the form that a player keeps, with which any gateway can take the viewing up
 // again. The text holds the token's claim but not its signature, so it opens nothing else. It is

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/core/trouble.h"
+#include "client/gateway/channel.h"
 #include "client/gateway/current_keys.h"
 #include "client/gateway/incidents.h"
 #include "client/gateway/library.h"
@@ -44,6 +45,14 @@ struct Services {
   boost::asio::ssl::context* tls = nullptr;  // of the web port, if it has a certificate
   std::function<Troubles()> troubles;        // anybody may read them
   std::function<auth::WallTime()> date = auth::wall_now;  // by the store's clock
+
+  static constexpr const char* kNeedsTls =
+      "without TLS, this gateway serves only its own machine, unless its entry has clear_tokens = "
+      "true";
+
+  bool takes_tokens_by(const Channel& channel) const {
+    return node.clear_tokens || channel.is_private();
+  }
 
   // Empty unless `text` is a genuine token that has not expired.
   std::optional<auth::Token> check_token(std::string_view text) const {

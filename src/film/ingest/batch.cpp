@@ -33,6 +33,8 @@ Submission Batch::submit(const Delivery& delivery) const {
   if (options_.protect) submission.protect = kWithAnyKeys;
   if (!options_.keys.cpix.empty()) submission.protect = kWithTheseKeys;
   submission.protection = options_.keys.fulfil();
+  // A package that asks for encryption does not ask that viewers be shown the key.
+  if (!options_.protect && options_.keys.cpix.empty()) submission.protection.end_trial();
   submission.others_have_windows = has_windows_;
   submission.another_is_called = [this, file = delivery.file](const std::string& name) {
     const auto found = by_name_.find(name);

@@ -71,6 +71,10 @@ struct Node {
   // Lets a gateway send RTSP's film by UDP, which some cable boxes need. It is off because RTP has
   // no repair, so turn it on only for a network that loses nothing. See journal/rtsp-by-tcp.md.
   bool rtsp_udp = false;
+  // Lets a gateway serve other machines without TLS. It is off because a listener could take their
+  // tokens. Turn it on for RTSP in a network of your own, or behind a proxy that ends TLS. See
+  // journal/bug-tokens-cross-the-network-in-the-clear.md.
+  bool clear_tokens = false;
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).

@@ -113,7 +113,10 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   }
   Node node{name, *address, read_path(table, "folder", state, name.file_name())};
   if (facts.role == Role::kAccess || facts.role == Role::kGateway) node.hub = table.text("hub", "");
-  if (facts.role == Role::kGateway) node.rtsp_udp = table.boolean("rtsp_udp", node.rtsp_udp);
+  if (facts.role == Role::kGateway) {
+    node.rtsp_udp = table.boolean("rtsp_udp", node.rtsp_udp);
+    node.clear_tokens = table.boolean("clear_tokens", node.clear_tokens);
+  }
   if (facts.role == Role::kAccess && table.has("flash")) {
     node.flash = read_flash(table.table("flash"), node);
   }

@@ -97,6 +97,7 @@ toml::table to_toml(const Cluster& cluster) {
                       {"folder", path_text(cluster, node.folder)}};
     if (!node.hub.empty()) entry.insert("hub", node.hub);
     if (node.rtsp_udp) entry.insert("rtsp_udp", true);
+    if (node.clear_tokens) entry.insert("clear_tokens", true);
     if (!node.rack.empty()) entry.insert("rack", node.rack);
     if (node.streams) entry.insert("streams", *node.streams);
     if (const auto& flash = node.flash) {

@@ -16,11 +16,12 @@ namespace kvod::commands {
 namespace {
 
 std::optional<auth::Terms> terms_of(int screen, int screens, const std::vector<std::string>& labels,
-                                    const std::vector<std::string>& films) {
+                                    const std::vector<std::string>& films, bool is_for_a_box) {
   auth::Terms terms{static_cast<std::uint8_t>(screen), static_cast<std::uint8_t>(screens)};
-  if (labels.size() + films.size() > auth::Terms::kMostRights) {
-    throw UsageError("a token holds at most {} labels and films; give the films a label",
-                     auth::Terms::kMostRights);
+  if (is_for_a_box) terms.rights.push_back(auth::Terms::kBoxMark);
+  if (const std::size_t room = auth::Terms::kMostRights - terms.rights.size();
+      labels.size() + films.size() > room) {
+    throw UsageError("a token holds at most {} labels and films; give the films a label", room);
   }
   for (const std::string& label : labels) {
     if (label.empty() || label == auth::Terms::kFilm) {
@@ -46,6 +47,7 @@ void add_token(CLI::App& app) {
     int screens = 1;
     std::vector<std::string> labels;
     std::vector<std::string> films;
+    bool box = false;
     bool admin = false;
     bool json = false;
   };
@@ -66,6 +68,8 @@ void add_token(CLI::App& app) {
   command->add_option("--allow", arguments->labels, "Open only titles with these labels");
   command->add_option("--film", arguments->films,
                       "Open only the films with these ids, and those of --allow");
+  command->add_flag("--box", arguments->box,
+                    "For a set-top box, which gets protected films in the clear");
   command->add_flag("--admin", arguments->admin, "Print the admin password instead")
       ->excludes(subscriber);
   command->add_flag("--json", arguments->json, "Print JSON");
@@ -78,9 +82,9 @@ void add_token(CLI::App& app) {
     const auth::Keys keys = cluster::load_keys(load());
     const auto life =
         std::chrono::floor<std::chrono::seconds>(to_duration(arguments->hours * 3600));
-    const auth::Claim claim{
-        SubscriberId{arguments->subscriber}, auth::wall_now() + life,
-        terms_of(arguments->screen, arguments->screens, arguments->labels, arguments->films)};
+    const auth::Claim claim{SubscriberId{arguments->subscriber}, auth::wall_now() + life,
+                            terms_of(arguments->screen, arguments->screens, arguments->labels,
+                                     arguments->films, arguments->box)};
     const std::string token =
         arguments->admin ? auth::admin_password(keys) : auth::Token::issue(keys, claim).to_string();
     fmt::print("{}\n", arguments->json ? nlohmann::json{{"token", token}}.dump() : token);

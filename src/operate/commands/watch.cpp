@@ -25,7 +25,8 @@ auth::Token token_for(const Arguments& arguments, const cluster::Cluster& cluste
   if (arguments.token.empty()) {
     return auth::Token::issue(
         cluster::load_keys(cluster),
-        {SubscriberId{arguments.subscriber}, auth::wall_now() + std::chrono::days(1)});
+        {SubscriberId{arguments.subscriber}, auth::wall_now() + std::chrono::days(1),
+         auth::Terms{.rights = {auth::Terms::kBoxMark}}});
   }
   const auto token = auth::Token::parse(arguments.token);
   if (!token) throw UsageError("--token is malformed; `kvod token` makes one");

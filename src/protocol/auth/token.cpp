@@ -14,6 +14,7 @@ namespace {
 constexpr std::uint8_t kWithoutTerms = 1;
 constexpr std::uint8_t kWithTerms = 2;
 constexpr std::uint8_t kSignedForACrowd = 0xFF;  // in place of the format, which billing would sign
+constexpr std::uint8_t kGatewaysBit = 0x80;      // of the byte that counts the screens
 constexpr int kBase64 = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 
 // The terms follow it, and then the signature.
@@ -45,7 +46,9 @@ Terms::Right Terms::right_to(std::string_view name) {
 
 std::optional<Terms> Terms::parse(ByteView bytes) {
   if (bytes.size() % sizeof(Right) != 2 || bytes.size() > kMostBytes) return std::nullopt;
-  Terms terms{bytes[0], bytes[1]};
+  Terms terms{.screen = bytes[0],
+              .screens = static_cast<std::uint8_t>(bytes[1] & ~kGatewaysBit),
+              .is_gateways = (bytes[1] & kGatewaysBit) != 0};
   if (terms.screens < 1 || terms.screens > kMostScreens) return std::nullopt;
   for (bytes = bytes.subspan(2); !bytes.empty(); bytes = bytes.subspan(sizeof(Right))) {
     std::ranges::copy(bytes.first<sizeof(Right)>(), terms.rights.emplace_back().begin());
@@ -55,9 +58,19 @@ std::optional<Terms> Terms::parse(ByteView bytes) {
 
 Bytes Terms::to_bytes() const {
   ensure(rights.size() <= kMostRights, "a token's rights fit a datagram");
-  Bytes bytes{screen, screens};
+  Bytes bytes{screen, static_cast<std::uint8_t>(is_gateways ? screens | kGatewaysBit : screens)};
   for (const Right& right : rights) std::ranges::copy(right, std::back_inserter(bytes));
   return bytes;
+}
+
+bool Claim::opens_all() const {
+  return !terms || std::ranges::count(terms->rights, Terms::kBoxMark) == std::ssize(terms->rights);
+}
+
+// Only a holder of the keys file can make a crowd's tokens.
+bool Claim::guards_film() const {
+  if (crowd_of(subscriber)) return true;
+  return terms && (terms->is_gateways || std::ranges::count(terms->rights, Terms::kBoxMark) > 0);
 }
 
 Token Token::issue(const Key& billing, const Claim& claim) {

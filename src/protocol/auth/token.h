@@ -25,10 +25,14 @@ struct Terms {
   static constexpr int kMostScreens = 32;
   static constexpr std::string_view kFilm = "film:";  // no label may begin with this
   static constexpr std::size_t kMostBytes = 2 + kMostRights * sizeof(Right);
+  // Among the rights, this says that the token is in a set-top box. It stands there because boxes
+  // of every release carry a right that they do not know.
+  static constexpr Right kBoxMark{'k', 'v', 'o', 'd', ':', 'b', 'o', 'x'};
 
   std::uint8_t screen = 0;
   std::uint8_t screens = 1;   // of the household, that may play at once
-  std::vector<Right> rights;  // with none, it opens every title
+  std::vector<Right> rights;  // with none but the mark, it opens every title
+  bool is_gateways = false;   // a gateway's copy of a token, which never leaves that gateway
 
   // To a label, or to `film:ID`. Labels and ids are in their canonical form.
   static Right right_to(std::string_view name);
@@ -54,6 +58,9 @@ struct Claim {
   std::uint8_t screen() const { return terms ? terms->screen : 0; }
   std::uint8_t screens() const { return terms ? terms->screens : 1; }
   ScreenId screen_id() const { return {subscriber, screen()}; }
+  bool opens_all() const;
+  // Whether its holder is trusted with the key of a protected film: a set-top box or a gateway.
+  bool guards_film() const;
 
   // Whether a newcomer may be admitted.
   bool admits(WallTime now) const { return now < expires; }

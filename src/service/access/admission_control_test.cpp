@@ -195,5 +195,23 @@ TEST_F(Node, ABoxThatBeginsSessionAfterSessionDoesNotHoldUpTheControlsOfOthers) 
   EXPECT_EQ(restless.status.session(), restless.want.session()) << "its last one is served";
 }
 
+TEST_F(Node, SendsNoKeyOfAProtectedFilmOnTheStrengthOfAGrant) {
+  Box& box = viewer(1, 0);
+  ASSERT_FALSE(box.status.key().empty());
+  box.want.set_ticket(box.status.ticket());
+  *box.want.mutable_current() = box.want.next();
+
+  Title film = *directory.find(kFilm);
+  film.protection.emplace();
+  directory.put(film);
+  start_node();
+  run(3s);
+  EXPECT_EQ(box.status.refusal(), "") << "it has the key, and plays on";
+  box.want.clear_ticket();
+  run(2s);
+  EXPECT_FALSE(box.status.ticket().empty());
+  EXPECT_TRUE(box.status.key().empty());
+}
+
 }  // namespace
 }  // namespace kvod::access::test

@@ -7,14 +7,9 @@
 #include "base/core/unicode.h"
 
 namespace kvod::access {
-namespace {
-
-bool opens_all(const auth::Claim& claim) { return !claim.terms || claim.terms->rights.empty(); }
-
-}  // namespace
 
 bool opens(const auth::Claim& claim, const Title& title) {
-  if (opens_all(claim)) return true;
+  if (claim.opens_all()) return true;
   using auth::Terms;
   const auto holds = [&](Terms::Right right) {
     return std::ranges::count(claim.terms->rights, right) > 0;
@@ -39,9 +34,14 @@ std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const Directory& directory, const store::StopList& stop_list) {
   const Title* successor =
-      opens_all(claim) ? nullptr : directory.find_by_viewings(title.viewings_id());
+      claim.opens_all() ? nullptr : directory.find_by_viewings(title.viewings_id());
   const bool replaced = successor != nullptr && !successor->retired;
   return check_rights(claim, replaced ? *successor : title, stop_list.blocks(claim.subscriber));
+}
+
+std::optional<Refusal> check_key_holder(const auth::Claim& claim, const Title& title) {
+  if (!title.protection || claim.guards_film()) return std::nullopt;
+  return Refusal{wire::NOT_ALLOWED, "this film is protected, and the token is not a set-top box's"};
 }
 
 std::optional<Refusal> check_purged(const Directory& directory, TitleId id) {

@@ -17,6 +17,8 @@ std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title
 // Labels are those of the title that has replaced this one, since only that can be given any.
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const Directory& directory, const store::StopList& stop_list);
+// Whether the title's key may be sent. A grant is not enough, since an app's URLs hold one.
+std::optional<Refusal> check_key_holder(const auth::Claim& claim, const Title& title);
 std::optional<Refusal> check_purged(const Directory& directory, TitleId id);
 Refusal displaced();
 // Whether it has been displaced, or its subscriber forgotten. Neither can be undone.

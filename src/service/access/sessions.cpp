@@ -124,6 +124,11 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   if (const auto refusal = entitlement_.refusal_of(now, caller, title.id, name, node_, admitted)) {
     return turn_away(caller, want.session(), refusal);
   }
+  // A box that got the key before the film was protected plays on.
+  if (const auto refusal = check_key_holder(caller.claim, title);
+      refusal && (want.ticket().empty() || !want.has_current())) {
+    return turn_away(caller, want.session(), refusal);
+  }
   if (const auto refusal = check_line(want, title.rate, bitrate_kbps_)) {
     ++counters_["line_too_slow"];
     return turn_away(caller, want.session(), refusal);
@@ -479,8 +484,9 @@ void Sessions::send_status(Time now, Session& session) {
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
   const bool owed = admitted && (session.lacks_credentials || !session.shows_grant);
-  if (const Title* title = owed ? directory_.find(session.title) : nullptr) {
-    status.set_ticket(session.signed_grant);
+  if (owed) status.set_ticket(session.signed_grant);
+  if (const Title* title = owed ? directory_.find(session.title) : nullptr;
+      title != nullptr && !check_key_holder(session.caller.claim, *title)) {
     status.set_key(title->key.data(), title->key.size());
     for (const Variant& variant : title->variants) {
       const Title* asset = directory_.find(variant.id);

@@ -99,8 +99,8 @@ std::string mp4_tags(const Title& title, Rendition rendition, Form form, Variant
       if (!system.hls_key.empty()) tags += fmt::format("#EXT-X-KEY:{}\n", system.hls_key);
     }
     if (protection->licensor == Protection::Licensor::kGatewayToo) {
-      tags += fmt::format("#EXT-X-KEY:METHOD=SAMPLE-AES{},URI=\"{}\",KEYFORMAT=\"identity\"\n",
-                          protection->scheme == Protection::Scheme::kCenc ? "-CTR" : "",
+      tags += fmt::format("#EXT-X-KEY:METHOD={},URI=\"{}\",KEYFORMAT=\"identity\"\n",
+                          protection->hls_method(),
                           Resource{Resource::Kind::kKey, rendition, 0, form}.file_name());
     }
   }

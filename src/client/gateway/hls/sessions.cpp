@@ -32,6 +32,7 @@ class Sessions::Session final : public settop::Screen,
   Session(Sessions& all, const Order& order, const Services& services)
       : all_(all),
         order_(order),
+        keys_(services.keys),
         library_(services.library),
         strand_(asio::make_strand(services.threads)),
         timer_(strand_),
@@ -110,7 +111,7 @@ class Sessions::Session final : public settop::Screen,
     const auto granted = auth::Grant::read(order_.pass.grant);
     const auto title = granted ? library_.find(granted->title) : library_.find(order_.title);
     if (title) viewing_.expect(title->timeline);
-    tuner_.plug({.token = order_.pass.token,
+    tuner_.plug({.token = gateways_copy(order_.pass.token, keys_.get()),
                  .owner_names_place = true,
                  .waits_at_end = true,
                  .passes_film_on_clear = !form.is_mp4(),
@@ -176,6 +177,7 @@ class Sessions::Session final : public settop::Screen,
 
   Sessions& all_;
   Order order_;
+  const CurrentKeys& keys_;
   const Library& library_;
   asio::any_io_executor strand_;
   asio::steady_timer timer_;

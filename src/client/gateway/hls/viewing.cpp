@@ -43,6 +43,16 @@ Outcome outcome_of(std::optional<box::CloseReason> reason) {
   return reason == kDisplaced ? Outcome::kDisplaced : Outcome::kForbidden;
 }
 
+// A playlist that names no key would pass encrypted film off as clear.
+bool has_tags_for_hls(const Protection& protection) {
+  const auto has_tag = [](const ContentKey& key) {
+    return std::ranges::any_of(key.systems,
+                               [](const DrmSystem& each) { return !each.hls_key.empty(); });
+  };
+  return protection.licensor == Protection::Licensor::kGatewayToo ||
+         std::ranges::all_of(protection.keys, has_tag);
+}
+
 void reply_to(const Request& request, Answer answer) {
   if (const auto reply = request.reply.lock()) (*reply)(std::move(answer));
 }
@@ -219,6 +229,12 @@ std::optional<Answer> Viewing::refusal_of(const Resource& resource) const {
   if (resource.kind == Kind::kSubtitles) return std::nullopt;  // which are never encrypted
   if (title_.protection && !resource.form.is_mp4()) {
     return Answer{Outcome::kForbidden, Protection::kOnlyEncrypted};
+  }
+  if (title_.protection && resource.kind == Kind::kMaster &&
+      !has_tags_for_hls(*title_.protection)) {
+    return Answer{
+        Outcome::kForbidden,
+        "this film is protected, and its keys came with nothing for HLS; use manifest.mpd"};
   }
   if (!resource.form.is_mp4() || resource.begins_viewing() || resource.kind == Kind::kLicence ||
       resource.form == Form::mp4_of(title_)) {

@@ -136,6 +136,7 @@ class Connection final : public Outbox, public Session::Player {
       answer(Response::refusal(status, std::move(why)));
       return std::nullopt;
     };
+    if (!services_.takes_tokens_by(*channel_)) return refuse(kForbidden, Services::kNeedsTls);
     const auto url = Url::parse(request.target);
     if (!url) return refuse(kBadRequest, "malformed URL");
     const std::string text = url->parameter("token");
@@ -157,6 +158,7 @@ class Connection final : public Outbox, public Session::Player {
     // A node lets a viewer who was cut off finish it, and refuses any other at the PLAY.
     if (!title) title = services_.library.find_retired(url->path.substr(1));
     if (!title) return refuse(kNotFound, "no such title");
+    if (title->protection) return refuse(kForbidden, Protection::kOnlyEncrypted);
     std::size_t track = 0;
     if (url->query.contains("audio") && (!absl::SimpleAtoi(url->parameter("audio"), &track) ||
                                          track >= title->audio_tracks.size())) {
@@ -178,9 +180,6 @@ class Connection final : public Outbox, public Session::Player {
   void describe(const Request& request) {
     const auto order = take_order(request);
     if (!order) return;
-    if (order->title.protection) {
-      return answer(Response::refusal(kForbidden, Protection::kOnlyEncrypted));
-    }
     // Only a node knows whether the viewer began within the licence, perhaps at another gateway.
     if (const auto why = services_.library.why_not(order->token.claim, order->title, {})) {
       return answer(Response::refusal(kForbidden, *why));

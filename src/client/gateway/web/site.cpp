@@ -60,14 +60,10 @@ asio::awaitable<Response> console(const Url& url, std::string_view authorization
   co_return co_await asio::co_spawn(services.errands, look, asio::use_awaitable);
 }
 
-bool lacks_tls(const Channel& channel, const Services& services) {
-  return services.tls != nullptr && !channel.is_encrypted();
-}
-
-bool is_private(Channel& channel) {
-  const asio::ip::address peer = channel.socket().remote_endpoint().address();
-  return channel.is_encrypted() || peer.is_loopback() ||
-         peer == channel.socket().local_endpoint().address();
+// The page is refused too, so that it never sends the token of its link.
+const char* why_unfit_for_secrets(const Channel& channel, const Services& services) {
+  if (services.tls != nullptr && !channel.is_encrypted()) return "Use https:// here.";
+  return services.takes_tokens_by(channel) ? nullptr : Services::kNeedsTls;
 }
 
 asio::awaitable<Response> route(const Request& request, Channel& channel,
@@ -93,8 +89,12 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
     co_return say(http::status::ok, answer.dump());
   }
   if (url->path == "/metrics") co_return say(http::status::ok, metrics(services));
-  if (lacks_tls(channel, services)) co_return say(http::status::forbidden, "Use https:// here.");
-  if (!is_private(channel) && auth::is_admin(services.keys.get(), authorization)) {
+  if (const char* why = why_unfit_for_secrets(channel, services)) {
+    Response refusal = say(http::status::forbidden, why);
+    refusal.for_any_site = is_hls;
+    co_return refusal;
+  }
+  if (!channel.is_private() && auth::is_admin(services.keys.get(), authorization)) {
     co_return say(http::status::forbidden,
                   "Without a certificate, the admin password is taken only from this machine.");
   }
@@ -139,7 +139,7 @@ asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& se
     channel->close_after(kTimeToAnswer);
     co_await channel->take_turn();
     if (boost::beast::websocket::is_upgrade(request) && request.target() == "/api/play" &&
-        !lacks_tls(*channel, services)) {
+        why_unfit_for_secrets(*channel, services) == nullptr) {
       co_return co_await serve_player(channel, std::move(request), services);
     }
     keep_alive = request.keep_alive();

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <openssl/rand.h>
 
@@ -64,17 +65,21 @@ Uuid random_bytes() {
   return bytes;
 }
 
+void agree_on(Scheme own, std::optional<Scheme>& scheme, std::string_view whose) {
+  if (scheme.value_or(own) != own) {
+    throw Error("{} is for {}, unlike --scheme or another part", whose,
+                Protection{.scheme = own}.scheme_name());
+  }
+  scheme = own;
+}
+
 ContentKey read_key(Node node, std::optional<Scheme>& scheme) {
   if (!all_named(node, "EncryptedValue").empty()) {
     throw Error("its keys are encrypted: ask the vendor for a file with each key's PlainValue");
   }
   if (const std::string name = node.attribute("commonEncryptionScheme").value(); !name.empty()) {
     if (name != "cbcs" && name != "cenc") throw Error("its scheme is neither cbcs nor cenc");
-    const Scheme own = name == "cbcs" ? Scheme::kCbcs : Scheme::kCenc;
-    if (scheme.value_or(own) != own) {
-      throw Error("a key is for {}, unlike --scheme or another", name);
-    }
-    scheme = own;
+    agree_on(name == "cbcs" ? Scheme::kCbcs : Scheme::kCenc, scheme, "a key");
   }
   ContentKey key{.id = id_in(node, "kid"),
                  .secret = sixteen(content_of(node, "PlainValue"), "PlainValue")};
@@ -123,10 +128,44 @@ std::string read_hls_key(Node node) {
   return "";
 }
 
-DrmSystem read_system(Node node) {
+void take_scheme_of_tag(const std::string& attributes, std::optional<Scheme>& scheme) {
+  for (absl::string_view attribute : absl::StrSplit(attributes, ',')) {
+    attribute = absl::StripAsciiWhitespace(attribute);
+    if (!absl::ConsumePrefix(&attribute, "METHOD=")) continue;
+    if (attribute != "SAMPLE-AES" && attribute != "SAMPLE-AES-CTR" &&
+        attribute != "SAMPLE-AES-CENC") {
+      throw Error("an HLSSignalingData has a METHOD that is neither cbcs nor cenc");
+    }
+    agree_on(attribute == "SAMPLE-AES" ? Scheme::kCbcs : Scheme::kCenc, scheme,
+             "an HLSSignalingData");
+  }
+}
+
+// SPEKE 1 gives the parts of a tag in place of the whole.
+std::string make_hls_key(Node node, const Protection& protection) {
+  constexpr std::string_view kFairPlay = "94ce86fb-07ff-4f43-adb8-93d2fa968ca2";
+  const auto part = [&](std::string_view name, std::string_view otherwise) {
+    std::string text(absl::StripAsciiWhitespace(content_of(node, name)));
+    if (std::ranges::any_of(text, absl::ascii_iscntrl) || text.find('"') != std::string::npos) {
+      throw Error("its {} cannot stand in an EXT-X-KEY tag", name);
+    }
+    return text.empty() ? std::string(otherwise) : text;
+  };
+  const std::string uri = part("URIExtXKey", "");
+  if (uri.empty()) return "";
+  const std::string system = absl::AsciiStrToLower(node.attribute("systemId").value());
+  const std::string format =
+      system == kFairPlay ? "com.apple.streamingkeydelivery" : "urn:uuid:" + system;
+  return fmt::format(R"(METHOD={},URI="{}",KEYFORMAT="{}",KEYFORMATVERSIONS="{}")",
+                     protection.hls_method(), uri, part("KeyFormat", format),
+                     part("KeyFormatVersions", "1"));
+}
+
+DrmSystem read_system(Node node, const Protection& protection) {
   const Uuid id = id_in(node, "systemId");
   DrmSystem system{id, read_pssh(node, id), content_of(node, "ContentProtectionData"),
                    read_hls_key(node)};
+  if (system.hls_key.empty()) system.hls_key = make_hls_key(node, protection);
   if (!system.dash_xml.empty() &&
       !pugi::xml_document().load_buffer(system.dash_xml.data(), system.dash_xml.size())) {
     throw Error("a ContentProtectionData is not sound XML");
@@ -148,12 +187,12 @@ void let_gateway_license(Protection& protection) {
 void read_systems(Node root, Protection& protection) {
   const std::vector<Node> nodes = all_named(root, "DRMSystem");
   if (nodes.size() > kMostSystems) throw Error("it has over {} DRMSystems", kMostSystems);
-  bool allows_clear_key = nodes.empty();
+  bool allows_clear_key = false;
   std::size_t bytes = 0;
   for (const Node node : nodes) {
     const auto key = std::ranges::find(protection.keys, id_in(node, "kid"), &ContentKey::id);
     if (key == protection.keys.end()) throw Error("a DRMSystem names a key that it lacks");
-    const DrmSystem& system = key->systems.emplace_back(read_system(node));
+    const DrmSystem& system = key->systems.emplace_back(read_system(node, protection));
     allows_clear_key |= system.id == media::mp4::kClearKeySystem;
     bytes += system.pssh.size() + system.dash_xml.size() + system.hls_key.size();
   }
@@ -177,6 +216,9 @@ Protection parse_cpix(std::string_view text, std::optional<Scheme> scheme) {
   }
   Protection protection;
   for (const Node key : keys) protection.keys.push_back(read_key(key, scheme));
+  for (const Node system : all_named(document.root(), "DRMSystem")) {
+    take_scheme_of_tag(read_hls_key(system), scheme);
+  }
   protection.scheme = scheme.value_or(Scheme::kCbcs);
   if (keys.size() == 2) put_sound_key_last(document.root(), protection.keys);
   read_systems(document.root(), protection);

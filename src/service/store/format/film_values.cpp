@@ -107,6 +107,7 @@ Delivered read_delivered(const stored::Film::Delivered& in) {
 void write_protection(const Protection& protection, stored::Protection& out) {
   out.set_scheme(raw(protection.scheme));
   out.set_licensor(raw(protection.licensor));
+  out.set_trial_was_asked_for(protection.licensor == Protection::Licensor::kGatewayToo);
   for (const ContentKey& key : protection.keys) {
     stored::Protection::Key& stored_key = *out.add_keys();
     stored_key.set_id(key.id.data(), key.id.size());
@@ -129,7 +130,7 @@ Uuid sixteen_bytes(const std::string& bytes) {
   return all;
 }
 
-Protection read_protection(const stored::Protection& in) {
+Protection read_protection(const stored::Protection& in, const Delivered& delivered) {
   if (in.keys().empty() || in.scheme() > 1 || in.licensor() > 1) {
     throw Error("a film's protection has no key, or is of an unknown kind");
   }
@@ -144,6 +145,13 @@ Protection read_protection(const stored::Protection& in) {
           {sixteen_bytes(system.id()), system.pssh(), system.dash_xml(), system.hls_key()});
     }
     protection.keys.push_back(std::move(key));
+  }
+  // 4.0.0 began a trial by itself for a package that asked for encryption.
+  const bool may_have_had_a_package =
+      delivered.sidecar != 0 || delivered.record != Delivered::Record::kWhole;
+  if (protection.licensor == Protection::Licensor::kGatewayToo && !in.trial_was_asked_for() &&
+      may_have_had_a_package) {
+    protection.end_trial();
   }
   return protection;
 }
@@ -236,7 +244,9 @@ Film decode_film(std::string_view value) {
   film.sidecar_labels.value.assign(in.sidecar_labels().begin(), in.sidecar_labels().end());
   film.own_labels.value.assign(in.own_labels().begin(), in.own_labels().end());
   film.lapsed_labels.value.assign(in.lapsed_labels().begin(), in.lapsed_labels().end());
-  if (in.has_protection()) film.protection.value = read_protection(in.protection());
+  if (in.has_protection()) {
+    film.protection.value = read_protection(in.protection(), film.delivered.value);
+  }
   read_description(in.description(), film);
   for (const auto& edition : in.editions()) {
     film.editions.emplace(TitleId{edition.id()}, read_edition(edition));
