@@ -6,6 +6,7 @@
 #include "base/core/inventory.h"
 #include "base/os/entropy.h"
 #include "base/os/write_error.h"
+#include "film/capture/captions.h"
 #include "film/capture/cut/cutter.h"
 #include "film/capture/cut/format.h"
 #include "film/ingest/publish.h"
@@ -84,11 +85,14 @@ class Replay {
   }
 
   std::uint32_t lost_blocks() const { return lost_blocks_; }
+  const CaptionServices& captions() const { return captions_.services(); }
 
  private:
   Block wrap(const Bytes& play, Bytes scan) {
     Block block{.scan = std::move(scan)};
-    for (const media::ts::Frame& frame : media::ts::unwrap_block(play)) {
+    const std::vector<media::ts::Frame> frames = media::ts::unwrap_block(play);
+    read_captions(frames, captions_);
+    for (const media::ts::Frame& frame : frames) {
       block.frames.push_back(wrapper_.wrap(frame).bytes);
     }
     ++block_;
@@ -104,6 +108,7 @@ class Replay {
   std::optional<Order> order_;
   ingest::Wrapper wrapper_;
   std::vector<std::pair<ServerId, std::unique_ptr<recording::RemoteLog>>> sources_;
+  ingest::CaptionReader captions_;
   std::uint32_t lost_blocks_ = 0;
   BlockIndex block_ = 0;
 };
@@ -127,6 +132,7 @@ Title make_asset(const Title& live, Replay& replay, const std::filesystem::path&
     writer.add(media::Frames::pack(block->frames), block->scan);
   }
   writer.finish(whole.timeline);
+  whole.captions = replay.captions();
   return whole;
 }
 

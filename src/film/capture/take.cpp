@@ -94,6 +94,11 @@ Troubles Take::troubles() const {
                                                     name, to_seconds(now - heard))});
   } else if (order_.has_format() && !figures.is_whole) {
     if (std::optional<Trouble> trouble = trouble_of_hearing()) troubles.push_back(*trouble);
+    if (hearing_.unrecorded_sound) {
+      troubles.push_back(
+          {"sound_unrecorded", fmt::format("\"{}\" has no track for the sound on {} of its feed",
+                                           name, *hearing_.unrecorded_sound)});
+    }
   }
   if (figures.is_late() && now > after(began_, 3 * kWorthTelling)) {
     troubles.push_back(
@@ -137,6 +142,7 @@ void Take::note_stored(BlockIndex block, const Layout& own) {
   const std::scoped_lock lock(mutex_);
   if (heard_of(own.cursor) == Heard::kAll) hearing_.whole_until = block + 1;
   hearing_.silent_track = own.silent_track;
+  hearing_.unrecorded_sound = cutter_.unrecorded_sound();
 }
 
 void Take::run(const std::stop_token& stop) {

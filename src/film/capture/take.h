@@ -36,7 +36,8 @@ class Take {
   // What this recorder has heard of the blocks that have been stored, whoever wrote them.
   struct Hearing {
     std::optional<BlockIndex> whole_until;  // the end of the last one that it had whole
-    std::optional<int> silent_track;        // in the latest one
+    std::optional<int> silent_track;        // in the latest one, like the next
+    std::optional<std::string> unrecorded_sound;
   };
 
   std::optional<Trouble> trouble_of_hearing() const;  // under the mutex

@@ -5,16 +5,14 @@
 #include "film/capture/cut/format.h"
 #include "film/capture/cut/pictures.h"
 #include "film/capture/cut/sounds.h"
+#include "film/capture/cut/tracks.h"
 #include "film/capture/turn.h"
-#include "film/ingest/read/language.h"
 #include "film/ingest/write/packer.h"
 
 namespace kvod::capture {
 namespace {
 
 namespace ts = media::ts;
-
-constexpr std::size_t kMostSoundTracks = 4;
 
 // Each block keeps to the stream's rate by itself, since its neighbors may be another recorder's.
 Cutter::Block pack(const Order& order, BlockIndex block, const ingest::Recipe& recipe,
@@ -49,27 +47,50 @@ void Cutter::add(Backlog packets) {
     FeedPacket packet = packets.pop();
     if (!packet.sound_track) {
       pictures_.add(std::move(packet));
-    } else if (const std::size_t track = *packet.sound_track; track < kMostSoundTracks) {
-      while (sounds_.size() <= track) sounds_.emplace_back();
-      sounds_[track].add(std::move(packet));
+    } else {
+      unrouted_.push(std::move(packet));
     }
   }
 }
 
 std::optional<Format> Cutter::survey(Date from, double stream_kbps) {
-  std::optional<Format> format = find_format(pictures_, from, stream_kbps);
-  for (SoundReel& sound : sounds_) {
-    sound.wind_to(from);
-    if (format) format->add_audio_tracks(ingest::language_code(sound.language()));
+  std::optional<Format> format = find_format(pictures_, unrouted_, from, stream_kbps);
+  while (!unrouted_.empty() && unrouted_.packets().front().arrival < from - SoundReel::kMostSkew) {
+    unrouted_.pop();
   }
   return format;
 }
 
+void Cutter::route_sound(const Format& format) {
+  while (std::ssize(sounds_) < format.audio_tracks_size()) sounds_.emplace_back();
+  while (!unrouted_.empty()) {
+    FeedPacket packet = unrouted_.pop();
+    const std::size_t stream = packet.sound_track.value_or(0);
+    bool is_recorded = false;
+    auto reel = sounds_.begin();
+    for (const std::optional<Route>& route : route_tracks(format, *packet.lineup)) {
+      if (route && route->stream == stream) {
+        packet.channel = route->channel;
+        reel->add(packet);
+        is_recorded = true;
+      }
+      ++reel;
+    }
+    if (!is_recorded) unrecorded_ = Unrecorded{packet.lineup->at(stream), packet.arrival};
+  }
+}
+
+std::optional<std::string> Cutter::unrecorded_sound() const {
+  if (!unrecorded_) return std::nullopt;
+  return fmt::format("PID {} ({})", unrecorded_->stream.pid, unrecorded_->stream.marks.language);
+}
+
 void Cutter::wind_to(const Order& order, BlockIndex block, const Cursor& from) {
-  while (std::ssize(sounds_) < order.format().audio_tracks_size()) sounds_.emplace_back();
+  route_sound(order.format());
   pictures_.drop_through(static_cast<Ticks>(from.last_pts()));
   const Timeline timeline = timeline_of(order);
   const Date on_air = air_date(timeline, timeline.first_frame(block));
+  if (unrecorded_ && unrecorded_->last_heard < on_air - SoundReel::kMostSkew) unrecorded_.reset();
   const std::deque<Picture>& next = pictures_.first(1);
   for (SoundReel& sound : sounds_) {
     sound.wind_to(next.empty() ? on_air : std::min(on_air, next.front().stamp.arrival));
@@ -95,14 +116,20 @@ Layout Cutter::plan(const Order& order, BlockIndex block, const Cursor& from) {
 }
 
 std::optional<int> Cutter::find_silent_track(const Order& order, BlockIndex block,
-                                             const Layout& layout) const {
+                                             const Layout& layout) {
+  const Format& format = order.format();
   const Timeline timeline = timeline_of(order);
   FrameIndex number = timeline.first_frame(block);
   for (const Layout::Frame& frame : layout.frames) {
     const Ticks middle = to_ticks(timeline.time_of(number++) + timeline.time_of(1) / 2);
     if (!frame.picture || !frame.offset) continue;
-    for (int track = 0; track < order.format().audio_tracks_size(); ++track) {
-      if (!sounds_[track].has(*frame.offset + middle)) return track;
+    const Routes routes = route_tracks(format, *pictures_.first(0)[*frame.picture].lineup);
+    for (int track = 0; track < format.audio_tracks_size(); ++track) {
+      // A track that is listed but seldom sent must not make every block look flawed.
+      const bool rests = !sounds_[track].spans(*frame.offset + middle) &&
+                         track < format.audio_sources_size() &&
+                         format.audio_sources(track).unheard();
+      if (routes[track] && !rests && !sounds_[track].has(*frame.offset + middle)) return track;
     }
   }
   return std::nullopt;

@@ -32,13 +32,23 @@ class Cutter {
   // Of the latest plan. What the feed cannot give is a still picture or the slate, and silence.
   Block cut(const Order& order, BlockIndex block, const Layout& layout);
 
+  // Names a stream of sound that came with the latest plan's block, and that no track has room for.
+  std::optional<std::string> unrecorded_sound() const;
+
  private:
+  struct Unrecorded {
+    SoundStream stream;
+    Date last_heard;
+  };
+
+  void route_sound(const Format& format);
   void wind_to(const Order& order, BlockIndex block, const Cursor& from);
-  std::optional<int> find_silent_track(const Order& order, BlockIndex block,
-                                       const Layout& layout) const;
+  std::optional<int> find_silent_track(const Order& order, BlockIndex block, const Layout& layout);
 
   PictureReel pictures_;
-  std::deque<SoundReel> sounds_;
+  Backlog unrouted_;              // sound
+  std::deque<SoundReel> sounds_;  // one for each track
+  std::optional<Unrecorded> unrecorded_;
 };
 
 }  // namespace kvod::capture

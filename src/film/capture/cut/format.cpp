@@ -1,5 +1,6 @@
 #include "film/capture/cut/format.h"
 
+#include "film/capture/cut/tracks.h"
 #include "film/ingest/plan/frame_rate.h"
 #include "film/ingest/read/libav_versions.h"
 #include "film/media/ts/muxer.h"
@@ -39,6 +40,7 @@ Opening survey(std::span<const FeedPacket> packets) {
   reel.drop_while([&](const Picture& picture) {
     first = first.value_or(picture.stamp.pts);
     opening.times[picture.number] = picture.stamp.pts;
+    stream.pictures.captions.add(stream.stamps.size(), ingest::captions_of(*picture.frame));
     stream.stamps.push_back({.time = seconds_of(ticks_between(*first, picture.stamp.pts))});
     // A recorder makes one picture of both fields.
     stream.pictures.scans.push_back(ingest::Scan::kProgressive);
@@ -112,7 +114,8 @@ void try_to_keep(std::span<const FeedPacket> packets, const Opening& opening, co
 
 }  // namespace
 
-std::optional<Format> find_format(PictureReel& reel, Date from, double stream_kbps) {
+std::optional<Format> find_format(PictureReel& reel, const Backlog& sound, Date from,
+                                  double stream_kbps) {
   reel.drop_while([&](const Picture& picture) {
     return picture.stamp.arrival < after(from, -kMostBeforeTheStart);
   });
@@ -141,6 +144,15 @@ std::optional<Format> find_format(PictureReel& reel, Date from, double stream_kb
   format.set_width(encoded.width);
   format.set_height(encoded.height);
   format.set_pixel_aspect(shape.pixel_aspect);
+  format.set_cea608(opening.stream.pictures.captions.services().cea608);
+  format.set_cea708(opening.stream.pictures.captions.services().cea708);
+  // The tracks often change just as a programme begins, so the latest table counts.
+  const Date until = after(first_arrival, 2 * kSurveyed);
+  const FeedPacket* latest = &packets.front();
+  for (const FeedPacket& packet : packets) {
+    if (packet.arrival <= until) latest = &packet;
+  }
+  choose_tracks(*latest->lineup, sound, until, format);
   try_to_keep(packets, opening, first, stream_kbps, format);
   if (format.keeps_pictures()) {
     reel.drop_while([](const Picture& picture) { return picture.stamp.since_key != 0; });
@@ -171,6 +183,14 @@ Title title_of(const Order& order) {
               .film_id = order.film_id()};
   std::ranges::copy(order.key(), title.key.begin());
   title.audio_traits.assign(languages.size(), {AudioCodec::kAac, 2});
+  const Format& format = order.format();
+  for (int track = 0; track < std::min(languages.size(), format.audio_sources_size()); ++track) {
+    const std::uint32_t role = format.audio_sources(track).role();
+    if (role < kAudioRoleNames.size()) {
+      title.audio_traits[track].role = static_cast<AudioRole>(role);
+    }
+  }
+  title.captions = {format.cea608(), format.cea708()};
   return title;
 }
 

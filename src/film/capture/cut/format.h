@@ -6,8 +6,9 @@
 
 namespace kvod::capture {
 
-// As Cutter::survey, but with no audio tracks yet.
-std::optional<Format> find_format(PictureReel& reel, Date from, double stream_kbps);
+// As Cutter::survey.
+std::optional<Format> find_format(PictureReel& reel, const Backlog& sound, Date from,
+                                  double stream_kbps);
 
 // These need an order that has its format. A recording ends with a whole block.
 Timeline timeline_of(const Order& order);

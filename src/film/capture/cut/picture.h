@@ -11,6 +11,7 @@ struct Picture {
   std::shared_ptr<const AVPacket> coded;
   std::int64_t number = 0;  // of that packet, in the order of decoding
   AVCodecID codec = AV_CODEC_ID_NONE;
+  std::shared_ptr<const Lineup> lineup;
 };
 
 }  // namespace kvod::capture

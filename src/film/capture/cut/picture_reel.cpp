@@ -156,7 +156,9 @@ void PictureReel::receive(bool provisional) {
                       .since_key = since_key_,
                       .damaged = damaged_,
                       .provisional = provisional};
-    timer_.pass({stamp, std::move(frame), sent->packet.coded, sent->number, codec_}, decoded_);
+    timer_.pass(
+        {stamp, std::move(frame), sent->packet.coded, sent->number, codec_, sent->packet.lineup},
+        decoded_);
   }
 }
 

@@ -4,14 +4,21 @@ namespace kvod::capture {
 namespace {
 
 constexpr double kTicksPerSample = 1.0 * media::ts::kTicksPerSecond / SoundReel::kRate;
-// How far sound and pictures of one moment may arrive apart, with a block's length.
-constexpr std::chrono::seconds kMostSkew{3};
-// Timestamps are rounded, and a join that went by them would click.
-constexpr double kUnbroken = 0.005 * media::ts::kTicksPerSecond;
+// Timestamps are rounded, or come from a wall clock, and a join that went by them would click. So a
+// frame follows the one before, unless its timestamp leaps by more than the feed's own jitter
+// explains, or has been off to one side for a while.
+constexpr double kLeastLeap = 0.015 * media::ts::kTicksPerSecond;  // most of a frame of AAC
+constexpr double kMostJitter = 0.025 * media::ts::kTicksPerSecond;
+constexpr double kJittersInALeap = 4;
+constexpr double kMostDrift = 0.005 * media::ts::kTicksPerSecond;
+constexpr int kRunsThatShowDrift = 40;
 
 double ticks_apart(double from, double to) { return std::remainder(to - from, 1.0 * kLap); }
 
-std::string chain_for(const AVFrame& frame) {
+std::string chain_for(const AVFrame& frame, std::optional<int> channel) {
+  const std::string pick = channel && frame.ch_layout.nb_channels == 2
+                               ? fmt::format("pan=stereo|c0=c{0}|c1=c{0},", *channel)
+                               : "";
   std::array<char, 128> layout{};
   AVChannelLayout usual{};
   av_channel_layout_default(&usual, frame.ch_layout.nb_channels);
@@ -19,10 +26,10 @@ std::string chain_for(const AVFrame& frame) {
   av_channel_layout_describe(is_named ? &frame.ch_layout : &usual, layout.data(), layout.size());
   return fmt::format(
       "abuffer=time_base=1/90000:sample_rate={}:sample_fmt={}:channel_layout={},"
-      "aresample={}:rematrix_maxval=1,aformat=sample_fmts=fltp:channel_layouts=stereo,"
+      "{}aresample={}:rematrix_maxval=1,aformat=sample_fmts=fltp:channel_layouts=stereo,"
       "asettb=1/90000,abuffersink",
       frame.sample_rate, av_get_sample_fmt_name(static_cast<AVSampleFormat>(frame.format)),
-      layout.data(), SoundReel::kRate);
+      layout.data(), pick, SoundReel::kRate);
 }
 
 }  // namespace
@@ -30,7 +37,6 @@ std::string chain_for(const AVFrame& frame) {
 double SoundReel::Run::end() const { return time + frame->nb_samples * kTicksPerSample; }
 
 void SoundReel::add(FeedPacket packet) {
-  language_ = packet.language;
   last_arrival_ = packet.arrival;
   waiting_.push(std::move(packet));
 }
@@ -48,26 +54,60 @@ void SoundReel::wind_to(Date arrival) {
 }
 
 void SoundReel::decode(const FeedPacket& packet) {
-  if (std::exchange(codec_, packet.codec) != packet.codec) decoder_.emplace(codec_);
+  const Bytes& extradata = packet.lineup->at(packet.sound_track.value_or(0)).extradata;
+  if (codec_ != packet.codec || extradata_ != extradata) {
+    decoder_.emplace(codec_ = packet.codec, extradata_ = extradata);
+  }
   if (!decoder_) return;
   decoder_->send(packet.coded.get());
   while (const av::Owned<AVFrame> decoded = decoder_->receive()) {
-    if (std::string chain = chain_for(*decoded); chain != chain_) {
+    if (std::string chain = chain_for(*decoded, packet.channel); chain != chain_) {
       filter_.emplace(chain);
       chain_ = std::move(chain);
     }
     filter_->send(decoded.get());
     while (av::Owned<AVFrame> frame = filter_->receive()) {
       const bool is_timed = decoded->pts != AV_NOPTS_VALUE && frame->pts != AV_NOPTS_VALUE;
-      if (!is_timed && runs_.empty()) continue;
-      auto time = static_cast<double>(wrap(frame->pts));
-      if (!runs_.empty() &&
-          (!is_timed || std::abs(ticks_apart(runs_.back().end(), time)) < kUnbroken)) {
-        time = runs_.back().end();
+      if (is_timed) {
+        join({static_cast<double>(wrap(frame->pts)), packet.arrival, std::move(frame)});
+      } else if (!runs_.empty()) {
+        runs_.push_back({runs_.back().end(), packet.arrival, std::move(frame), runs_.back().error});
       }
-      runs_.push_back({time, packet.arrival, std::move(frame)});
     }
   }
+}
+
+void SoundReel::join(Run run) {
+  if (!runs_.empty()) {
+    const double error = ticks_apart(runs_.back().end(), run.time);
+    const double leap = std::abs(error - runs_.back().error);
+    const double most = std::max(kLeastLeap, kJittersInALeap * jitter_);
+    jitter_ += (std::min(leap, kMostJitter) - jitter_) / 16;
+    if (leap < most) {
+      run.time = runs_.back().end();
+      run.error = error;
+    }
+  }
+  runs_.push_back(std::move(run));
+  correct_drift();
+}
+
+void SoundReel::correct_drift() {
+  if (std::ssize(runs_) < kRunsThatShowDrift) return;
+  const auto first = runs_.end() - kRunsThatShowDrift;
+  const auto [least, most] = std::ranges::minmax_element(first, runs_.end(), {}, &Run::error);
+  if (least->error < kMostDrift && most->error > -kMostDrift) return;
+  const double drift = (least->error + most->error) / 2;
+  for (auto run = first; run != runs_.end(); ++run) {
+    run->time += drift;
+    run->error -= drift;
+  }
+}
+
+bool SoundReel::spans(Ticks time) const {
+  const auto at = static_cast<double>(time);
+  return !runs_.empty() && ticks_apart(runs_.front().time, at) >= 0 &&
+         ticks_apart(at, runs_.back().end()) >= 0;
 }
 
 bool SoundReel::has(Ticks time) const {

@@ -3,6 +3,23 @@
 #include "protocol/wire/packet.h"
 
 namespace kvod::capture {
+namespace {
+
+// DVB repeats each PMT within 0.5 s. A multiplex that has been filtered may lack some for good.
+constexpr std::chrono::seconds kPatienceForATable{2};
+
+std::vector<const AVStream*> streams_of(const AVFormatContext& format, const AVProgram& programme,
+                                        AVMediaType type) {
+  std::vector<const AVStream*> streams;
+  for (const unsigned index : std::span(programme.stream_index, programme.nb_stream_indexes)) {
+    if (format.streams[index]->codecpar->codec_type == type) {
+      streams.push_back(format.streams[index]);
+    }
+  }
+  return streams;
+}
+
+}  // namespace
 
 // FFmpeg asks again for each packet that it gives up at the end, and must not wait each time.
 FeedReader::FeedReader(av::Source source, std::function<Date()> date)
@@ -51,68 +68,90 @@ bool FeedReader::open() {
 FeedPacket FeedReader::next() {
   if (std::optional<FeedPacket> packet = next_of_stretch()) return std::move(*packet);
   is_silent_ = false;
-  if (transport_.resume()) format_.reset();
+  if (transport_.resume()) {
+    format_.reset();
+    unlabelled_.clear();
+  }
   return {.arrival = heard_at_};
 }
 
 std::optional<FeedPacket> FeedReader::next_of_stretch() {
   while (format_ || open()) {
+    while (!unlabelled_.empty() && !awaits_a_table()) {
+      FeedPacket packet = std::move(unlabelled_.front());
+      unlabelled_.pop_front();
+      if (label(*format_->streams[packet.coded->stream_index], packet)) return packet;
+    }
     av::Owned<AVPacket> coded(av_packet_alloc());
     if (av_read_frame(format_.get(), coded.get()) < 0) {
       io_->eof_reached = 0;
       break;
     }
-    const AVStream& stream = *format_->streams[coded->stream_index];
-    FeedPacket packet{.arrival = heard_at_, .provisional = is_silent_};
-    if (!label(stream, packet)) continue;
-    if (!packet.sound_track) picture_pid_ = stream.id;
-    // FFmpeg's own mark of a loss lands on the picture before the one that has suffered it.
-    if (coded->pos >= 0) {
-      Continuity& continuity = transport_.stream(stream.id);
-      const std::int64_t position = origin_ + coded->pos;
-      packet.loss = is_silent_ && continuity.may_be_unfinished(position)
-                        ? Loss::kWithin
-                        : continuity.loss_at(position);
-    }
     if (coded->pts != AV_NOPTS_VALUE) coded->pts = wrap(coded->pts);
     coded->dts = AV_NOPTS_VALUE;
-    packet.coded = std::move(coded);
-    return packet;
+    const Loss loss = loss_of(*coded);
+    unlabelled_.push_back(
+        {.arrival = heard_at_, .coded = std::move(coded), .loss = loss, .provisional = is_silent_});
   }
   return std::nullopt;
 }
 
-// Until the demultiplexer is open, any PID may turn out to be recorded.
-bool FeedReader::records(int pid) const {
-  FeedPacket unused;
-  return !format_ || std::ranges::any_of(std::span(format_->streams, format_->nb_streams),
-                                         [&](const AVStream* stream) {
-                                           return stream->id == pid && label(*stream, unused);
-                                         });
+// FFmpeg's own mark of a loss lands on the picture before the one that has suffered it.
+Loss FeedReader::loss_of(const AVPacket& coded) {
+  if (coded.pos < 0) return Loss::kNone;  // it is not the first in its PES packet
+  Continuity& continuity = transport_.stream(format_->streams[coded.stream_index]->id);
+  const std::int64_t position = origin_ + coded.pos;
+  return is_silent_ && continuity.may_be_unfinished(position) ? Loss::kWithin
+                                                              : continuity.loss_at(position);
 }
 
-// By its place in the programme's latest table, since an encoder that restarts may use other PIDs.
-bool FeedReader::label(const AVStream& stream, FeedPacket& packet) const {
-  for (const AVProgram* programme : std::span(format_->programs, format_->nb_programs)) {
-    std::size_t pictures = 0;
-    std::size_t sounds = 0;
-    std::optional<std::size_t> place;
-    for (const unsigned index : std::span(programme->stream_index, programme->nb_stream_indexes)) {
-      const AVMediaType type = format_->streams[index]->codecpar->codec_type;
-      if (type != AVMEDIA_TYPE_VIDEO && type != AVMEDIA_TYPE_AUDIO) continue;
-      std::size_t& count = type == AVMEDIA_TYPE_VIDEO ? pictures : sounds;
-      if (format_->streams[index] == &stream) place = count;
-      ++count;
-    }
-    if (pictures == 0) continue;
-    packet.codec = stream.codecpar->codec_id;
-    if (stream.codecpar->codec_type != AVMEDIA_TYPE_AUDIO) return place == 0;
-    const AVDictionaryEntry* language = av_dict_get(stream.metadata, "language", nullptr, 0);
-    if (language != nullptr) packet.language = language->value;
-    packet.sound_track = place;
-    return place.has_value();
+// The first that is known to have a picture, or null.
+const AVProgram* FeedReader::programme() const {
+  for (const AVProgram* each : std::span(format_->programs, format_->nb_programs)) {
+    if (!streams_of(*format_, *each, AVMEDIA_TYPE_VIDEO).empty()) return each;
   }
-  return false;
+  return nullptr;
+}
+
+// Whether an earlier programme may yet turn out to have a picture.
+bool FeedReader::awaits_a_table() const {
+  const AVProgram* first = programme();
+  if (first == nullptr || first->id == programme_number_ ||
+      heard_at_ > unlabelled_.front().arrival + kPatienceForATable) {
+    return false;
+  }
+  const std::span programmes(format_->programs, format_->nb_programs);
+  return std::any_of(programmes.begin(), std::ranges::find(programmes, first),
+                     [](const AVProgram* earlier) { return earlier->nb_stream_indexes == 0; });
+}
+
+// Until the demultiplexer is open, any PID may turn out to be recorded.
+bool FeedReader::records(int pid) const {
+  if (!format_) return true;
+  const AVProgram* first = programme();
+  const auto has = [&](AVMediaType type) {
+    return std::ranges::count(streams_of(*format_, *first, type), pid, &AVStream::id) > 0;
+  };
+  return first != nullptr && (has(AVMEDIA_TYPE_VIDEO) || has(AVMEDIA_TYPE_AUDIO));
+}
+
+// Says whether the packet is to be recorded.
+bool FeedReader::label(const AVStream& stream, FeedPacket& packet) {
+  const AVProgram* first = programme();
+  if (first == nullptr) return false;
+  programme_number_ = first->id;
+  Lineup lineup;
+  for (const AVStream* sound : streams_of(*format_, *first, AVMEDIA_TYPE_AUDIO)) {
+    if (sound == &stream) packet.sound_track = lineup.size();
+    const AVCodecParameters& codec = *sound->codecpar;
+    lineup.push_back({sound->id, ingest::marks_of(*sound),
+                      Bytes(codec.extradata, codec.extradata + codec.extradata_size)});
+  }
+  if (!lineup_ || *lineup_ != lineup) lineup_ = std::make_shared<Lineup>(std::move(lineup));
+  packet.lineup = lineup_;
+  packet.codec = stream.codecpar->codec_id;
+  picture_pid_ = streams_of(*format_, *first, AVMEDIA_TYPE_VIDEO).front()->id;
+  return packet.sound_track || stream.id == picture_pid_;
 }
 
 }  // namespace kvod::capture

@@ -2,17 +2,29 @@
 
 #include "film/capture/feed/clock.h"
 #include "film/capture/feed/transport.h"
+#include "film/ingest/read/sound_marks.h"
 #include "film/media/ts/libav.h"
 
 namespace kvod::capture {
 
 namespace av = media::av;
 
+struct SoundStream {
+  int pid = 0;
+  ingest::SoundMarks marks;
+  Bytes extradata;  // what its decoder needs of the table
+
+  bool operator==(const SoundStream&) const = default;
+};
+// The sound that a programme's table lists.
+using Lineup = std::vector<SoundStream>;
+
 // One coded picture, or one frame of sound, of a feed's first programme.
 struct FeedPacket {
-  std::optional<std::size_t> sound_track;  // empty for a picture
+  std::optional<std::size_t> sound_track;  // its place in the lineup. Empty for a picture
   AVCodecID codec = AV_CODEC_ID_NONE;
-  std::string language;
+  std::shared_ptr<const Lineup> lineup;
+  std::optional<int> channel;  // the only one that is wanted, once the sound has been given a track
   Date arrival;
   std::shared_ptr<const AVPacket> coded;  // its time is wrapped. Null: a break in the feed
   Loss loss = Loss::kNone;
@@ -41,14 +53,20 @@ class FeedReader {
   bool have_pictures_stopped();
   bool open();
   std::optional<FeedPacket> next_of_stretch();
+  Loss loss_of(const AVPacket& coded);
+  const AVProgram* programme() const;
+  bool awaits_a_table() const;
   bool records(int pid) const;
-  bool label(const AVStream& stream, FeedPacket& packet) const;
+  bool label(const AVStream& stream, FeedPacket& packet);
 
   std::function<Date()> date_;
   Transport transport_;
   av::Source source_;
   Date heard_at_;
   bool is_silent_ = false;
+  std::deque<FeedPacket> unlabelled_;
+  std::optional<int> programme_number_;  // of the last packet that was labelled
+  std::shared_ptr<const Lineup> lineup_;
   int picture_pid_ = -1;
   std::int64_t picture_packets_ = 0;
   std::optional<Date> picture_heard_at_;  // empty during a break

@@ -67,6 +67,9 @@ ByteView Transport::next_packet(ByteView& bytes) {
 }
 
 void Transport::pass(ByteView packet) {
+  // FFmpeg would order the programmes by this table or by the PAT, whichever a recorder heard
+  // first.
+  constexpr int kServicesPid = 0x11;
   const int pid = ts::pid_of(packet);
   const ByteView payload = ts::payload_of(packet);
   if (ts::begins_unit(packet) && payload.size() >= ts::kStartCode.size() &&
@@ -78,7 +81,7 @@ void Transport::pass(ByteView packet) {
   if (!next_tables_.empty()) return;
   if (const auto stream = streams_.find(pid); stream != streams_.end()) {
     stream->second.pass(packet, position_ + std::ssize(ready_), ready_);
-  } else {
+  } else if (pid != kServicesPid) {
     ready_.insert(ready_.end(), packet.begin(), packet.end());
   }
 }

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "film/ingest/read/language.h"
+#include "film/ingest/read/sound_marks.h"
 
 namespace kvod::ingest {
 namespace {
@@ -292,18 +293,15 @@ class Arranger {
     return true;
   }
 
-  // Broadcasters also mark plain stereo as dual mono, so one mark alone must fit the sound.
   bool take_two_programmes() {
     const Channels pair = next_stream();
     if (pair.size() != 2 || pair[1].meter->is_data()) return false;
     const Stream::Sound& sound = pair[0].stream->sound;
-    const bool dual = sound.dual_mono >= std::min(1.0, sound.channels.at(2) / 2);
-    const bool bilingual = !sound.second_language.empty();
-    if (!dual && !bilingual) return false;
-    if (dual != bilingual && pair[0].meter->sounds_like(*pair[1].meter)) return false;
+    if (!has_two_programmes(sound, *pair[0].meter, *pair[1].meter)) return false;
     tracks_.push_back(in_usual_order(take(1)));
     tracks_.push_back(in_usual_order(take(1)));
-    tracks_.back().language = bilingual ? sound.second_language : kUnknownLanguage;
+    tracks_.back().language =
+        sound.second_language.empty() ? kUnknownLanguage : sound.second_language;
     note("made a track of each of {}, which are marked as two programmes", pair);
     return true;
   }

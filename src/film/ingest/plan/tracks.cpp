@@ -5,6 +5,7 @@
 #include "film/ingest/plan/channels.h"
 #include "film/ingest/plan/clock.h"
 #include "film/ingest/read/language.h"
+#include "film/ingest/read/sound_marks.h"
 
 namespace kvod::ingest {
 namespace {
@@ -162,16 +163,7 @@ Tracks choose_tracks(Survey& survey, const Choices& choices, Changes& changes) {
   return tracks;
 }
 
-AudioRole role_of(const Track& track) {
-  const auto has = [&](int flags) { return (track[0]->disposition & flags) != 0; };
-  if (has(AV_DISPOSITION_VISUAL_IMPAIRED | AV_DISPOSITION_DESCRIPTIONS)) {
-    return AudioRole::kDescribed;
-  }
-  if (has(AV_DISPOSITION_COMMENT)) return AudioRole::kCommentary;
-  if (has(AV_DISPOSITION_HEARING_IMPAIRED)) return AudioRole::kClearSpeech;
-  return has(AV_DISPOSITION_CLEAN_EFFECTS | AV_DISPOSITION_KARAOKE) ? AudioRole::kNoDialogue
-                                                                    : AudioRole::kMain;
-}
+AudioRole role_of(const Track& track) { return role_of_disposition(track[0]->disposition); }
 
 std::string language_of(const Track& track) {
   return std::ranges::max(track, {},

@@ -46,12 +46,19 @@ Decoder::Decoder(const Input& input, int index) {
   open(*kind);
 }
 
-Decoder::Decoder(AVCodecID codec) {
+Decoder::Decoder(AVCodecID codec, ByteView extradata) {
   const AVCodec* kind = avcodec_find_decoder(codec);
   if (kind == nullptr) return;
   codec_.reset(avcodec_alloc_context3(kind));
   codec_->pkt_timebase = {1, media::ts::kTicksPerSecond};
   codec_->thread_type = FF_THREAD_SLICE;
+  if (!extradata.empty()) {
+    codec_->extradata =
+        static_cast<std::uint8_t*>(av_mallocz(extradata.size() + AV_INPUT_BUFFER_PADDING_SIZE));
+    if (codec_->extradata == nullptr) throw Error("there is no memory for a decoder");
+    codec_->extradata_size = static_cast<int>(extradata.size());
+    std::ranges::copy(extradata, codec_->extradata);
+  }
   open(*kind);
 }
 

@@ -11,7 +11,7 @@ class Decoder {
  public:
   Decoder(const Input& input, int index);
   // For a live stream of MPEG-TS. Its threads hold no picture back.
-  explicit Decoder(AVCodecID codec);
+  explicit Decoder(AVCodecID codec, ByteView extradata = {});
 
   bool works() const { return codec_ != nullptr; }
   const AVCodecContext& codec() const { return *codec_; }

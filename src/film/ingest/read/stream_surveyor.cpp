@@ -11,6 +11,7 @@ extern "C" {
 #include "film/ingest/read/hdr.h"
 #include "film/ingest/read/language.h"
 #include "film/ingest/read/libav_versions.h"
+#include "film/ingest/read/sound_marks.h"
 #include "film/ingest/read/track_name.h"
 
 namespace kvod::ingest {
@@ -86,32 +87,6 @@ bool has_dolby_vision(const AVStream& stream, const AVFrame& frame) {
   return true;
 }
 
-// AC-3 has the kind of its service in each frame (bsmod), and MXF in its labels.
-int disposition_of(AVAudioServiceType service) {
-  switch (service) {
-    case AV_AUDIO_SERVICE_TYPE_EFFECTS:
-      return AV_DISPOSITION_CLEAN_EFFECTS;
-    case AV_AUDIO_SERVICE_TYPE_VISUALLY_IMPAIRED:
-      return AV_DISPOSITION_VISUAL_IMPAIRED;
-    case AV_AUDIO_SERVICE_TYPE_HEARING_IMPAIRED:
-      return AV_DISPOSITION_HEARING_IMPAIRED;
-    case AV_AUDIO_SERVICE_TYPE_COMMENTARY:
-      return AV_DISPOSITION_COMMENT;
-    case AV_AUDIO_SERVICE_TYPE_KARAOKE:
-      return AV_DISPOSITION_KARAOKE;
-    default:
-      return 0;
-  }
-}
-
-// MPEG-TS gives a language for each channel of dual mono, which FFmpeg joins as in "deu,eng".
-std::string second_language_in(std::string_view tag) {
-  const std::size_t comma = tag.find_first_of(",/+");
-  if (comma == tag.npos) return "";
-  const std::string second = language_code(tag.substr(comma + 1));
-  return second == language_code(tag) ? "" : second;
-}
-
 }  // namespace
 
 StreamSurveyor::StreamSurveyor(const Input& input, const Part& part, int index)
@@ -131,13 +106,10 @@ StreamSurveyor::StreamSurveyor(const Input& input, const Part& part, int index)
   }
   if (CueDecoder::reads(source_)) cue_decoder_.emplace(input, index);
   if (stream_.type == AVMEDIA_TYPE_AUDIO) {
-    // DVB gives described sound this language, for receivers that read no other mark.
-    if (stream_.language == "qad") stream_.disposition |= AV_DISPOSITION_VISUAL_IMPAIRED;
+    const SoundMarks marks = marks_of(source_);
+    stream_.disposition |= marks.disposition;
+    stream_.sound.second_language = marks.second_language;
     labels_ = input.header_of(index).speakers;
-    stream_.sound.second_language = second_language_in(tag(source_.metadata, "language"));
-    if (const auto* service = side_data_of(source_, AV_PKT_DATA_AUDIO_SERVICE_TYPE)) {
-      stream_.disposition |= disposition_of(*reinterpret_cast<const AVAudioServiceType*>(service));
-    }
   }
   const bool moving_picture = stream_.type == AVMEDIA_TYPE_VIDEO &&
                               (stream_.disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
@@ -195,7 +167,7 @@ void StreamSurveyor::take_frames() {
     Seconds duration = seconds(duration_of(*frame), source_.time_base);
     if (stream_.type == AVMEDIA_TYPE_AUDIO) {
       duration = seconds(frame->nb_samples, {1, frame->sample_rate});
-      note_sound(*frame, duration);
+      note_sound(*frame);
     } else {
       if (stream_.stamps.empty()) note_first_picture(*frame);
       if (duration <= 0) duration = 1 / av_q2d(stream_.pictures.declared_rate);
@@ -255,19 +227,13 @@ void StreamSurveyor::note_first_picture(const AVFrame& frame) {
   pictures.dolby_vision = has_dolby_vision(source_, frame);
 }
 
-void StreamSurveyor::note_sound(const AVFrame& frame, Seconds duration) {
+void StreamSurveyor::note_sound(const AVFrame& frame) {
   const int channels = frame.ch_layout.nb_channels;
   if (stream_.stamps.empty()) note_first_sound(frame);
-  measure(frame, stream_.sound.meters[channels]);
-  stream_.sound.channels[channels] += duration;
+  note_channels(frame, decoder_->codec(), packet_is_dual_mono_, stream_.sound);
   stream_.sound.sample_rates.insert(frame.sample_rate);
   stream_.sound.frame_samples = std::max(stream_.sound.frame_samples, frame.nb_samples);
   const AVCodecContext& codec = decoder_->codec();
-  // HE-AAC makes two channels of a single one.
-  if (packet_is_dual_mono_ && channels == 2 &&
-      (codec.codec_id != AV_CODEC_ID_AAC || codec.profile == kAacLow)) {
-    stream_.sound.dual_mono += duration;
-  }
   if (codec.codec_id == AV_CODEC_ID_AC3 || codec.codec_id == AV_CODEC_ID_EAC3) {
     stream_.sound.codec = codec.codec_id == AV_CODEC_ID_AC3 ? AudioCodec::kAc3 : AudioCodec::kEac3;
   } else {

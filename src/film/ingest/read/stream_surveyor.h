@@ -19,7 +19,7 @@ class StreamSurveyor {
   void note_picture_packet(const AVPacket& packet);
   void note_picture(const AVFrame& frame, Seconds duration);
   void note_first_picture(const AVFrame& frame);
-  void note_sound(const AVFrame& frame, Seconds duration);
+  void note_sound(const AVFrame& frame);
   void note_first_sound(const AVFrame& frame);
 
   const AVStream& source_;
