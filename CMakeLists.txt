@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(kvod VERSION 4.0.0 LANGUAGES CXX)
+project(kvod VERSION 5.0.0 LANGUAGES CXX)
 
 option(BUILD_TESTING "Build the tests and the benchmarks too" ON)
 option(KVOD_BOX_ONLY "Only the box library and the nodes that its tests play against" OFF)

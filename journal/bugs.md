@@ -191,6 +191,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [A node that was cut from one film's servers kept its paused viewers](bug-node-without-holders-kept-its-boxes.md)
 - [Nodes destroyed files called `catalog` and `label`](bug-nodes-erase-other-peoples-files.md)
 - [Access nodes that were short of processor time collapsed together](bug-nodes-short-of-time-collapse-together.md)
+- [A program that was missed in an upgrade harmed the new store](bug-old-programs-harm-a-new-store.md)
 - [A noisy progressive film was taken for interlaced](heeding-a-master.md#fields)
 - [`--screen 010` meant screen 8](bug-numbers-are-misread.md)
 - [Sessions that a change of the billing key ended were told nothing](bug-old-billing-tokens-end-with-no-word.md)

@@ -88,7 +88,7 @@ def test_both_keys_change_with_nobody_thrown_out(tmp_path):
         assert cluster.http("access:0", "/status", headers=old_password)[0] == 401
         thief = json.loads(kvod("status", "--json", "--cluster", leaked, expect=1).stdout)
         assert [node["node"] for node in thief["nodes"] if node["healthy"]] == ["gateway:0"]
-        assert "credentials" in kvod("drain", "access:0", "--cluster", leaked, expect=1).stderr
+        assert "cluster key" in kvod("drain", "access:0", "--cluster", leaked, expect=1).stderr
 
 
 def test_a_leaked_billing_key_opens_and_plays_nothing_after_the_second_round(tmp_path):

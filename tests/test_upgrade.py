@@ -11,6 +11,8 @@ ingested reel7.mp4 and renamed it. The third is of f88545f, and has its library 
 - terms.mp4, whose sidecar of january/ was superseded by that of june/;
 - disputed.mp4, which was replaced, labelled and retired;
 - one "Twin" that was retired, and another that is on view.
+
+The fourth is of b783fc3, with its library: a film that was watched, a protected and a retired one.
 """
 
 import json
@@ -28,6 +30,7 @@ from viewing import TITLE, Watcher
 SAMPLE = ROOT / "tests" / "samples" / "version-1.cluster.tar.xz"
 SECOND_SAMPLE = ROOT / "tests" / "samples" / "version-2.cluster.tar.xz"
 THIRD_SAMPLE = ROOT / "tests" / "samples" / "version-3.cluster.tar.xz"
+FOURTH_SAMPLE = ROOT / "tests" / "samples" / "version-4.cluster.tar.xz"
 KEPT = "id", "name", "duration_s", "frames", "fps", "audio_tracks", "retired"
 
 
@@ -142,6 +145,26 @@ def test_a_cluster_of_the_third_release_goes_on_and_knows_its_library(tmp_path, 
         cluster.kvod("titles", "describe", "disputed", tmp_path / "library/january/terms.toml")
         assert on_view(cluster)["disputed"]["state"] == "on view"
         cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("positions_from", ["members", "backup"])
+def test_a_cluster_of_the_fourth_release_goes_on(tmp_path, positions_from):
+    def kept(titles):
+        return [[title[key] for key in (*KEPT, "film_id", "labels")] +
+                (title["protection"] or {}).get("key_ids", []) for title in titles]
+
+    facts = unpack(FOURTH_SAMPLE, tmp_path, positions_from)
+    with Cluster(tmp_path) as cluster:
+        if positions_from == "backup":
+            assert cluster.json("restore", tmp_path / "backup") == facts["backup"]
+        cluster.wait_until_healthy()
+        cluster.kvod("ingest", tmp_path / "library/locked.mp4", tmp_path / "library/gone.mp4")
+        assert kept(cluster.json("titles")["titles"]) == kept(facts["titles"])
+        assert cluster.json("backup", tmp_path / "backup") == facts["backup"]
+        assert json.loads(cluster.kvod("records").stdout).items() >= json.loads(
+            facts["records"]).items()
+        assert cluster.json("subscriber", "show", 2)["blocked"]
+        assert_resumes_as_before(cluster, facts, tmp_path)
 
 
 def test_a_mended_summary_undoes_nothing_that_was_set_by_hand_in_the_third_release(tmp_path):

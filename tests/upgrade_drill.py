@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 from film_checks import make_small_film
-from harness import KVOD, Cluster, wait_until
+from harness import KVOD, Cluster, kvod, wait_until
 from viewing import FRAMES, Watcher, counter_film, decode_numbers, runs_of
 
 FILM = "counter"
@@ -74,6 +74,16 @@ def main(old_program, folder):
             assert position["screens"][0]["finished"], position
         again = Watcher(cluster, 3, folder / "3.ts", title=FILM)
         assert again.admission["bookmarks"] == [bookmark]
+
+        backup = (folder / "backup").read_bytes()
+        for command in [("backup", folder / "backup"), ("ingest", library, "--replace"),
+                        ("titles", "retire", FILM), ("subscriber", "unblock", 4),
+                        ("drain", "access:0"), ("status",)]:
+            kvod(*command, env=cluster.environment, program=old_program, expect=1)
+        assert (folder / "backup").read_bytes() == backup
+        assert stored(cluster)[::2] == before[::2]
+    assert "5.0.0 or later" in kvod("store", "--id", 0, env=cluster.environment,
+                                    program=old_program, expect=1).stderr
     print("Nothing was lost, and both old boxes played on to the end.")
 
 

@@ -160,14 +160,6 @@ TEST_F(CatalogTest, AMergeLeavesATitleThatWasChangedBeforeItsOldEditionHadAVersi
   EXPECT_THAT(catalog_.read().titles(), SizeIs(2));
 }
 
-TEST_F(CatalogTest, OldTitlesStayWhileANodeOfTheirReleaseRuns) {
-  store_old_title(make_title(1, "Heat"));
-  const Enrolment old_node(store_.config(), ServerId{3}, {kSomewhere}, 600s);
-  await([&] { return !catalog_.read().servers.empty(); });
-  EXPECT_THAT([&] { catalog_.retire("Heat"); }, ThrowsMessage<Error>(HasSubstr("server:3")));
-  EXPECT_THAT(Client(store_.config(), kPatience).read_all(keys_under(keys::kOldTitles)), SizeIs(1));
-}
-
 TEST_F(CatalogTest, ATitleIsNotPublishedIntoAStoreThatWasEmptiedSinceItWasAnnounced) {
   const Title title = make_title(1, "Heat");
   catalog_.announce(title.id, title.name);

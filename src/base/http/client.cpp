@@ -31,7 +31,7 @@ std::unique_ptr<httplib::Client> make_client(Address server, const KeyRing& secr
 }
 
 std::string_view why_no_answer() {
-  return std::exchange(met_a_stranger, false) ? "does not take these credentials"
+  return std::exchange(met_a_stranger, false) ? "has another cluster key or release"
                                               : "does not answer";
 }
 

@@ -42,7 +42,7 @@ TEST(Server, TalksToExactlyThoseWhoShareAKeyWithIt) {
       const bool shared = std::ranges::any_of(
           ours.all(), [&](const Key& key) { return std::ranges::count(theirs.all(), key) > 0; });
       EXPECT_EQ(answer_to(*make_client(doorman.address, theirs)),
-                shared ? "member" : "does not take these credentials");
+                shared ? "member" : "has another cluster key or release");
     }
   }
 }

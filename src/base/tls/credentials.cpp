@@ -27,7 +27,9 @@ const unsigned char* bytes_of(std::string_view text) {
 }
 
 auto derive_key(const Key& secret) {
-  constexpr std::string_view kPurpose = "kvod tls 2";
+  // A release changes this if earlier programs would misread its store. They then get no connection
+  // to the store or to any node (journal/bug-old-programs-harm-a-new-store.md).
+  constexpr std::string_view kPurpose = "kvod tls 5";
   Key seed{};
   HMAC(EVP_sha256(), secret.data(), sizeof(Key), bytes_of(kPurpose), kPurpose.size(), seed.data(),
        nullptr);

@@ -77,6 +77,15 @@ Json judged(Json node) {
   return node;
 }
 
+// Gateways before 5.0.0 do not say which release they are of.
+Json of_this_release(Json answer) {
+  const std::string version = answer.value("version", "4.0.0 or earlier");
+  if (version != KVOD_VERSION) {
+    throw Error("runs kvod {}, and this command is of {}", version, KVOD_VERSION);
+  }
+  return answer;
+}
+
 // The operator's machine need not reach a relay, so the nodes that use it are asked.
 Json relay_status(const Node& relay, const std::vector<Json>& nodes) {
   const auto hears_it = [&](const Json& node) {
@@ -186,10 +195,11 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
   std::vector<Json> nodes = ask_all(asked, [&](const Node& node) -> Json {
     if (node.name.role == Role::kStore) return judged(status_of(cluster, members, node));
     if (node.name.role != Role::kGateway) {
-      return judged(admin.get(node, "/status", {{"screens", "1"}}));
+      return judged(of_this_release(admin.get(node, "/status", {{"screens", "1"}})));
     }
     if (!cluster::is_healthy(node)) throw Error("does not answer");
-    return judged({{"healthy", true}, {"troubles", cluster::ask_troubles(node)["troubles"]}});
+    return judged({{"healthy", true},
+                   {"troubles", of_this_release(cluster::ask_troubles(node))["troubles"]}});
   });
   std::ranges::move(ask_all(cluster.all(Role::kRelay),
                             [&](const Node& relay) { return relay_status(relay, nodes); }),

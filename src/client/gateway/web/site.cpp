@@ -85,6 +85,7 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
   }
   if (url->path == "/troubles") {
     const nlohmann::json answer{{"troubles", services.troubles()},
+                                {"version", KVOD_VERSION},
                                 {"key_fingerprint", auth::fingerprint(services.keys.get())}};
     co_return say(http::status::ok, answer.dump());
   }

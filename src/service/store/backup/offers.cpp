@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kBytesInAPart = 100'000;
 constexpr Duration kTimeToOffer = 15s;
-constexpr std::string_view kReadsFilms = "films";  // nodes up to 3.0.0 left their marks empty
 
 }  // namespace
 
@@ -41,7 +40,7 @@ void make_offer(Client& client, const std::string& node, const Entries& entries)
       client.commit({put(key, value)});
     }
   }
-  client.commit({put(std::string(keys::kHeard) + node, kReadsFilms)});
+  client.commit({put(std::string(keys::kHeard) + node, "yes")});
 }
 
 std::vector<std::string> await_offers(Client& client, std::vector<std::string> nodes) {
@@ -52,21 +51,6 @@ std::vector<std::string> await_offers(Client& client, std::vector<std::string> n
     });
   } while (!nodes.empty() && std::chrono::steady_clock::now() < give_up && rest({}, 100ms));
   return nodes;
-}
-
-void require_upgraded_nodes(Client& client) {
-  const Time give_up = std::chrono::steady_clock::now() + kTimeToOffer;
-  for (const auto& [prefix, role] :
-       {std::pair(keys::kServers, "server"), std::pair(keys::kAccessNodes, "access")}) {
-    for (const Entry& enrolled : client.read_all(keys_under(prefix))) {
-      const std::string node = fmt::format("{}:{}", role, keys::id_in(enrolled.key));
-      while (client.read(std::string(keys::kHeard) + node).value_or(Entry{}).value != kReadsFilms) {
-        if (std::chrono::steady_clock::now() < give_up && rest({}, 100ms)) continue;
-        throw Error("{} still has an earlier release, and would lose the catalog: upgrade it first",
-                    node);
-      }
-    }
-  }
 }
 
 Offers read_offers(Client& client) {

@@ -18,9 +18,6 @@ void make_offer(Client& client, const std::string& node, const Entries& entries)
 // Waits a few seconds for these nodes to be heard, and returns those that were not.
 std::vector<std::string> await_offers(Client& client, std::vector<std::string> nodes);
 
-// Throws Error unless every node that is enrolled has shown that it reads films.
-void require_upgraded_nodes(Client& client);
-
 struct Offers {
   CatalogState catalog;
   std::vector<std::string> keys;  // under which they lie

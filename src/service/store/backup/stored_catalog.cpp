@@ -1,6 +1,5 @@
 #include "service/store/backup/stored_catalog.h"
 
-#include "service/store/backup/offers.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/old_titles.h"
 
@@ -116,7 +115,6 @@ CatalogState read_catalog(Client& client) { return Snapshot(client).catalog; }
 void raise_catalog_to(Client& client, const CatalogState& catalog, Batches& batches) {
   for (bool more = true; more; batches.flush()) {
     const Snapshot stored(client);
-    if (has_old_titles(stored.entries)) require_upgraded_nodes(client);
     CatalogState wanted = catalog;
     merge(wanted, stored.catalog);
     more = erase_stale_index(stored, wanted, batches) || write_purges(stored, wanted, batches) ||

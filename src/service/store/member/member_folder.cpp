@@ -25,6 +25,10 @@ std::string describe(const StoreConfig& config, std::size_t index) {
   return text;
 }
 
+// Ends the identity on the disk. Earlier releases take that for another member's, so they refuse
+// the folder and print these words.
+constexpr std::string_view kFence = " (only for kvod 5.0.0 or later)";
+
 constexpr std::size_t kWordsBeforeAddresses = 3;
 
 std::vector<std::string> words_of(const std::string& identity) {
@@ -59,19 +63,29 @@ MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t
   make_private_folder(root_);
 
   // etcd would carry on under the identity and addresses in its data, whatever it is told.
-  const std::string before = read("identity");
+  const std::string before = read_identity();
   if (!fs::exists(data()) || !before.starts_with("member")) {
-    write("identity", identity_);
+    write_identity(identity_);
   } else if (const std::vector was = words_of(before), is = words_of(identity_);
              was.size() != is.size() || was[1] != is[1] ||
              (config.members.size() == 1 && was != is)) {
     throw Error("{} holds the data of {}, not of {}; to move a store, back it up and restore it",
                 root_.string(), before, identity_);
   } else {
-    write("identity", before);
+    write_identity(before);
   }
 
   write_credentials();
+}
+
+std::string MemberFolder::read_identity() const {
+  std::string identity = read("identity");
+  if (identity.ends_with(kFence)) identity.resize(identity.size() - kFence.size());
+  return identity;
+}
+
+void MemberFolder::write_identity(const std::string& identity) const {
+  write("identity", identity + std::string(kFence));
 }
 
 void MemberFolder::write_credentials() const {
@@ -125,7 +139,7 @@ void MemberFolder::vouch_for(const std::string& identity) const { write(kVouched
 
 bool MemberFolder::has_moved() const {
   const std::size_t own = kWordsBeforeAddresses + index_;
-  const std::vector<std::string> was = words_of(read("identity"));
+  const std::vector<std::string> was = words_of(read_identity());
   return fs::exists(data()) && own < was.size() && was[own] != words_of(identity_)[own];
 }
 
@@ -158,7 +172,7 @@ void MemberFolder::set_data_aside(std::string_view reason) const {
   spdlog::warn("store: {}; moving the data to {}", reason, damaged_data().string());
   fs::remove_all(damaged_data());
   os::move_durably(data(), damaged_data());
-  write("identity", identity_);
+  write_identity(identity_);
 }
 
 }  // namespace kvod::store

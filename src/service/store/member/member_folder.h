@@ -58,6 +58,8 @@ class MemberFolder {
   void set_data_aside(std::string_view reason) const;
 
  private:
+  std::string read_identity() const;
+  void write_identity(const std::string& identity) const;
   // Each of these files is a line and its checksum. One that is damaged reads as empty.
   void write(std::string_view name, const std::string& line) const;
   std::string read(std::string_view name) const;
