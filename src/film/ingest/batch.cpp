@@ -7,6 +7,17 @@
 
 namespace kvod::ingest {
 
+ProtectionOrder Batch::Options::protection_order() const {
+  using enum ProtectionOrder::Kind;
+  ProtectionOrder order{.protection = keys.fulfil()};
+  if (clear) order.kind = kClear;
+  if (protect) order.kind = kWithAnyKeys;
+  if (!keys.cpix.empty()) order.kind = kWithTheseKeys;
+  // A package that asks for encryption does not ask that viewers be shown the key.
+  if (!protect && keys.cpix.empty()) order.protection.end_trial();
+  return order;
+}
+
 Batch::Batch(const Deliveries& found, Options options) : options_(std::move(options)) {
   for (const Delivery& film : found.films) {
     if (!film.fault.empty()) continue;
@@ -28,13 +39,7 @@ Submission Batch::submit(const Delivery& delivery) const {
   store::Catalog::check_id(submission.id);
   submission.guide = GuideEntry(delivery.metadata, options_.labels, options_.zone);
   submission.replace = options_.replace;
-  using enum Submission::Protect;
-  if (options_.clear) submission.protect = kNo;
-  if (options_.protect) submission.protect = kWithAnyKeys;
-  if (!options_.keys.cpix.empty()) submission.protect = kWithTheseKeys;
-  submission.protection = options_.keys.fulfil();
-  // A package that asks for encryption does not ask that viewers be shown the key.
-  if (!options_.protect && options_.keys.cpix.empty()) submission.protection.end_trial();
+  submission.protect = options_.protection_order();
   submission.others_have_windows = has_windows_;
   submission.another_is_called = [this, file = delivery.file](const std::string& name) {
     const auto found = by_name_.find(name);

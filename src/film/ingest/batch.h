@@ -20,6 +20,8 @@ class Batch {
     bool clear = false;  // publishes unprotected what asks for protection
     bool protect = false;
     KeyOrder keys;
+
+    ProtectionOrder protection_order() const;  // with new keys each time, unless a file gives them
   };
 
   Batch(const Deliveries& found, Options options);

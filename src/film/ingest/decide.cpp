@@ -63,11 +63,40 @@ bool describes_another(const Film& film, const Submission& submission) {
          (had_sidecar && !has_stand_in_name(film) && !is_namesake(film, submission));
 }
 
-// A file was not renamed if the command has it under its old name too, with a sidecar alike.
+// Whether the film has terms that no sidecar would give a second title of its master.
+bool has_terms_of_its_own(const Film& film) {
+  return film.protection.value || film.own_labels.version > 0 ||
+         film.window.version > film.delivered.version || !film.described.value.empty();
+}
+
+// A file was not renamed if the command has it under its old name too, with a sidecar alike. But a
+// mere copy must not become a way around the film's restrictions.
 bool is_delivered_beside(const Film& twin, const Submission& submission) {
+  const GuideEntry& guide = submission.guide;
+  const bool is_mere_copy = submission.origin == IdOrigin::kFileName &&
+                            (!guide.sidecar() || guide.is_sidecar_seen_by(twin));
+  if (is_mere_copy && has_terms_of_its_own(twin)) return false;
   const bool has_terms = twin.delivered.value.sidecar != 0 || twin.window.value != LicenceWindow{};
-  return twin.is_on_view() && has_terms == submission.guide.sidecar().has_value() &&
+  return twin.is_on_view() && has_terms == guide.sidecar().has_value() &&
          submission.another_is_called(twin.identity.value.id) && !is_namesake(twin, submission);
+}
+
+// Releases up to 3.0.0 read no ids, so each master of a film may have come under another.
+bool had_master_before_ids(const Film& film, const Submission& submission) {
+  return film.delivered.value.recorded_since > 0 &&
+         film.masters.contains(store::lower_half(submission.master));
+}
+
+// Whether such a release took this package for the film, whatever id the film has got since.
+bool had_package_before_ids(const Film& film, const Submission& submission) {
+  if (!had_master_before_ids(film, submission) || submission.named_by == NamedBy::kIdOption) {
+    return false;
+  }
+  const bool is_replaced = !film.latest().is_from(submission.master);
+  const bool is_old = submission.guide.predates(film.delivered.value);
+  return is_namesake(film, submission)
+             ? is_replaced || is_old || submission.guide.is_sidecar_seen_by(film)
+             : is_replaced && (is_old || submission.guide.is_sidecar_seen_by(film));
 }
 
 [[noreturn]] void ask_which(const Film& film, std::string_view doubt) {
@@ -82,7 +111,9 @@ Match match(const Film& twin, const Submission& submission) {
   const GuideEntry& guide = submission.guide;
   if (submission.origin == IdOrigin::kGiven) {
     if (twin.delivered_as.contains(submission.id)) return Match::kId;
-    if (!is_provisional(twin)) return Match::kAnotherFilm;
+    if (!is_provisional(twin) && !had_package_before_ids(twin, submission)) {
+      return Match::kAnotherFilm;
+    }
     // A package with its movie's checksum cannot have come early.
     const bool is_proven = has_checksum(submission) && submission.named_by == NamedBy::kDelivery;
     if (describes_another(twin, submission) && !is_proven) return Match::kAnotherFilm;
@@ -103,8 +134,7 @@ Match match(const Film& twin, const Submission& submission) {
 void require_no_wider_rights(const Film& twin, const Submission& submission) {
   const GuideEntry& guide = submission.guide;
   if (guide.would_widen_window_of(twin)) ask_which(twin, "has this master, and a narrower licence");
-  const bool renames =
-      guide.sidecar() && !guide.sidecar()->name.empty() && !has_stand_in_name(twin);
+  const bool renames = guide.sidecar() && !guide.sidecar()->name.empty();
   if (renames && !has_checksum(submission) && guide.would_add_label_to(twin)) {
     ask_which(twin, "has this master, under another title and with other labels");
   }
@@ -132,9 +162,12 @@ const Film* find_by_given_id(const Submission& submission, std::span<const Film>
   }
   if (const Film* twin = find_by_contents(submission, films)) return twin;
   if (submission.named_by == NamedBy::kIdOption) return nullptr;
-  // This may be a correction of a film that has not been told its id yet.
+  // This may be a correction of a film that has not been told its id yet, or one of its packages
+  // that an earlier release did not note.
   const Films namesakes = those(films, [&](const Film& film) {
-    return is_provisional(film) && is_namesake(film, submission);
+    const bool may_have_had_it =
+        film.delivered.value.had_unnoted_sidecars && submission.named_by == NamedBy::kDelivery;
+    return (is_provisional(film) || may_have_had_it) && is_namesake(film, submission);
   });
   if (namesakes.empty()) return nullptr;
   if (submission.named_by == NamedBy::kDelivery) {
@@ -186,7 +219,11 @@ const Film* identify(const Submission& submission, std::span<const Film> films) 
 // Whether the master of `twin` is meant for `film` too or, if that is null, for a new film.
 bool may_share_master(const Film& twin, const Submission& submission, const Film* film) {
   if (submission.named_by == NamedBy::kIdOption) return true;
-  if (!is_provisional(twin)) return has_checksum(submission);
+  if (!is_provisional(twin)) {
+    const bool may_be_its_own =
+        had_master_before_ids(twin, submission) && film == nullptr && is_namesake(twin, submission);
+    return has_checksum(submission) && !may_be_its_own;
+  }
   if (submission.named_by == NamedBy::kNameOption) return true;
   if (film != nullptr) {
     return has_checksum(submission) ||
@@ -225,22 +262,49 @@ Film new_film(const Submission& submission, std::span<const Film> films) {
   return film;
 }
 
+// The package of a master that was replaced before ids were read says nothing of the film today.
+bool is_former_package(const Submission& submission, const Action& action) {
+  const Film& film = action.film;
+  return action.kind == Action::Kind::kIgnore && submission.origin == IdOrigin::kGiven &&
+         submission.id != film.identity.value.id && had_master_before_ids(film, submission) &&
+         !film.latest().is_from(submission.master);
+}
+
+bool is_anothers_id(const std::string& id, std::span<const Film> films, const Film& film) {
+  return std::ranges::any_of(
+      films, [&](const Film& other) { return other.key != film.key && other.has_id(id); });
+}
+
+void add_alias(const Submission& submission, std::span<const Film> films, Film& film) {
+  if (submission.origin != IdOrigin::kGiven || film.has_id(submission.id) ||
+      !had_package_before_ids(film, submission) || is_anothers_id(submission.id, films, film)) {
+    return;
+  }
+  store::Identity identity = film.identity.value;
+  identity.aliases.push_back(submission.id);
+  film.identity.set(identity);
+}
+
 void take_over(const Submission& submission, std::span<const Film> films, Film& film) {
   store::Identity identity = film.identity.value;
   if (!is_provisional(film) || submission.origin == IdOrigin::kFileName) return;
+  const bool is_pointed_at =
+      submission.named_by == NamedBy::kIdOption && film.has_id(submission.id);
   const bool has_new_id =
       submission.origin == IdOrigin::kGiven
-          ? !film.has_id(submission.id)
+          ? !is_pointed_at && identity.id != submission.id
           : submission.named_by == NamedBy::kDelivery && !answers_to(film, submission.id);
-  const auto has_it = [&](const Film& other) { return other.has_id(submission.id); };
-  if (has_new_id && std::ranges::none_of(films, has_it)) {
-    const std::optional<Metadata>& sidecar = submission.guide.sidecar();
-    if (has_stand_in_name(film) && sidecar && !sidecar->name.empty()) {
-      film.name.set(free_name(submission, films).value_or(film.name.value));
-    }
+  const bool takes_id = has_new_id && !is_anothers_id(submission.id, films, film);
+  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
+  if ((takes_id || is_pointed_at) && has_stand_in_name(film) && sidecar && !sidecar->name.empty() &&
+      !is_on_view_as(film, submission.names[0])) {
+    film.name.set(free_name(submission, films).value_or(film.name.value));
+  }
+  if (takes_id) {
+    std::erase(identity.aliases, submission.id);
     identity.aliases.push_back(std::exchange(identity.id, submission.id));
-  } else if (identity.id != submission.id || submission.named_by == NamedBy::kIdOption) {
-    return;  // the option only points at the film
+  } else if (identity.id != submission.id || is_pointed_at) {
+    return;
   }
   identity.origin = std::max(identity.origin, submission.origin);
   if (identity != film.identity.value) film.identity.set(identity);
@@ -292,7 +356,15 @@ Action judge_master(const Submission& submission, const Film& film) {
         "it is retired, and stays so: `kvod titles unretire` it, or purge it and ingest again");
   }
   if (is_current) return {Action::Kind::kKeep, film};
-  if (std::ranges::any_of(film.editions, was_rolled_back)) {
+  // A repeat of the command that made the edition cannot pass for this, since an edition that was
+  // made with --places has the film's basis.
+  const auto has_its_places = [&](const auto& each) {
+    return each.second.is_from(submission.master) && each.second.place_basis == film.place_basis();
+  };
+  const bool is_called_back = submission.relates_places && submission.replace &&
+                              submission.named_by != NamedBy::kDelivery &&
+                              std::ranges::none_of(film.editions, has_its_places);
+  if (std::ranges::any_of(film.editions, was_rolled_back) && !is_called_back) {
     return ignore("this master was rolled back, and stays so: `kvod titles unretire` its edition");
   }
   if (is_known && (!submission.replace || submission.named_by == NamedBy::kDelivery)) {
@@ -301,31 +373,6 @@ Action judge_master(const Submission& submission, const Film& film) {
                     film.identity.value.id));
   }
   return {Action::Kind::kReplace, film};
-}
-
-// Ingest only ever adds protection, so no repeat takes it away or changes a film's keys.
-void protect(const Submission& submission, Action& action) {
-  using enum Submission::Protect;
-  // A package that was once let in with --clear may be repeated without.
-  const bool is_news = action.kind == Action::Kind::kAdd || action.kind == Action::Kind::kReplace ||
-                       !submission.guide.is_package_seen_by(action.film);
-  if (is_news) submission.require_no_output_protection();
-  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
-  const bool is_asked_for = submission.protect == kIfItsPackageAsks
-                                ? is_news && sidecar && !sidecar->protection.empty()
-                                : submission.protect != kNo;
-  const std::optional<Protection>& present = action.film.protection.value;
-  if (!present) {
-    if (is_asked_for) action.film.protection.set(submission.protection);
-  } else if (submission.protect == kWithTheseKeys && *present != submission.protection) {
-    throw Error(R"("{}" has other keys: `kvod titles protect` changes them)",
-                action.film.name.value);
-  } else if (submission.protect == kNo) {
-    action.notes.emplace_back("it stays protected: see `kvod titles unprotect`");
-  } else if (submission.protect == kWithAnyKeys &&
-             present->scheme != submission.protection.scheme) {
-    action.notes.emplace_back("it keeps its scheme: see `kvod titles protect`");
-  }
 }
 
 }  // namespace
@@ -370,15 +417,6 @@ const std::string& Submission::unshared_name() const {
               names[0]);
 }
 
-void Submission::require_no_output_protection() const {
-  const std::string asked = guide.sidecar() ? guide.sidecar()->protection : "";
-  if (protect != Protect::kIfItsPackageAsks || asked.empty() || asked == "Encryption") return;
-  throw Error(
-      "its package asks for {}, which kvod cannot give: --protect publishes it encrypted, and "
-      "--clear unprotected",
-      asked);
-}
-
 Action decide(const Submission& submission, std::span<const Film> films) {
   const Film* film = identify(submission, films);
   if (film == nullptr || !film->has_master(submission.master)) {
@@ -399,7 +437,10 @@ Action decide(const Submission& submission, std::span<const Film> films) {
   Action action = film != nullptr ? judge_master(submission, *film)
                                   : Action{Action::Kind::kAdd, new_film(submission, films)};
   Film& next = action.film;
-  protect(submission, action);
+  if (is_former_package(submission, action)) {
+    add_alias(submission, films, next);
+    return action;
+  }
   // To apply it might undo the operator, and to pass over it might leave an ended licence open.
   if (submission.named_by != NamedBy::kIdOption &&
       submission.guide.may_narrow_description_of(next)) {
@@ -408,8 +449,15 @@ Action decide(const Submission& submission, std::span<const Film> films) {
         R"(it with `kvod titles describe`, or give --id "{}" once to keep your window and labels)",
         next.name.value, next.identity.value.id);
   }
-  if (film != nullptr) take_over(submission, films, next);
-  std::ranges::move(submission.guide.deliver(next), std::back_inserter(action.notes));
+  if (film != nullptr) {
+    take_over(submission, films, next);
+    add_alias(submission, films, next);
+  }
+  const bool has_new_master =
+      action.kind == Action::Kind::kAdd || action.kind == Action::Kind::kReplace;
+  const Occasion occasion = has_new_master ? Occasion::kNewMaster : Occasion::kKnownMaster;
+  std::ranges::move(apply_terms(submission.guide, submission.protect, occasion, next),
+                    std::back_inserter(action.notes));
   next.delivered_as.insert({submission.id, submission.own_id});
   const std::optional<Metadata>& sidecar = submission.guide.sidecar();
   if (sidecar && sidecar->package != 0 &&

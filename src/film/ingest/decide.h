@@ -3,7 +3,7 @@
 #include <functional>
 #include <span>
 
-#include "film/ingest/guide.h"
+#include "film/ingest/terms.h"
 
 // What a delivery does to the catalog: see journal/a-films-identity-is-given.md.
 namespace kvod::ingest {
@@ -11,20 +11,12 @@ namespace kvod::ingest {
 // All that decides what a delivery does. Its file's path, size and date are no part of that.
 struct Submission {
   enum class NamedBy : std::uint8_t { kDelivery, kNameOption, kIdOption };
-  enum class Protect : std::uint8_t {
-    kIfItsPackageAsks,
-    kNo,  // --clear
-    kWithAnyKeys,
-    kWithTheseKeys,  // --cpix
-  };
 
   // Gives it its names and ids. `stem` is its file's. `name` and `id` are the options', or empty.
   static Submission of(const std::string& stem, const std::optional<Metadata>& sidecar,
                        const std::string& name = {}, const std::string& id = {});
   // The first of its names that no other delivery has. Throws Error if there is none.
   const std::string& unshared_name() const;
-  // Throws Error if its package asks for more than encryption, and no option says what to do.
-  void require_no_output_protection() const;
   // Tells it from the command's other deliveries.
   const std::string& claim() const {
     return origin == store::IdOrigin::kGiven ? id : unshared_name();
@@ -39,8 +31,8 @@ struct Submission {
   store::MasterHash master = 0;
   TitleId asset{};  // for a new edition
   bool replace = false;
-  Protect protect = Protect::kIfItsPackageAsks;
-  Protection protection;        // that it would get
+  bool relates_places = false;  // --places
+  ProtectionOrder protect;
   std::optional<FilmKey> film;  // once that is settled, as a rename may come during the encoding
 
   // Of the command's other deliveries.

@@ -40,8 +40,8 @@ bool closes_sooner(const LicenceWindow& one, const LicenceWindow& other) {
   return one.closes && (!other.closes || one.closes < other.closes);
 }
 
-bool is_within(const LicenceWindow& inner, const LicenceWindow& outer) {
-  return inner.opens >= outer.opens && !closes_sooner(outer, inner);
+bool was_described(const store::Film& film, std::uint64_t checksum) {
+  return std::ranges::count(film.described.value, checksum) > 0;
 }
 
 // An earlier release kept a sidecar's parts only in the title itself. Once the operator has set a
@@ -56,6 +56,10 @@ std::string note_that_it_keeps(std::string_view what, std::string_view command) 
 }
 
 }  // namespace
+
+bool is_within(const LicenceWindow& inner, const LicenceWindow& outer) {
+  return inner.opens >= outer.opens && !closes_sooner(outer, inner);
+}
 
 GuideEntry::GuideEntry(std::optional<Metadata> sidecar, const Labels& labels,
                        const std::string& zone)
@@ -106,12 +110,17 @@ bool GuideEntry::contradicts(const store::Film& film) const {
 
 // Nothing but its date can tell a sidecar that an earlier release applied and did not note.
 bool GuideEntry::predates(const store::Delivered& record) const {
-  return record.recorded_since > 0 &&
+  return sidecar_ && record.recorded_since > 0 &&
          sidecar_->written.time_since_epoch() < std::chrono::milliseconds(record.recorded_since);
 }
 
 bool GuideEntry::is_older_revision_for(const store::Film& film) const {
   return !checksums_.revision.empty() && checksums_.revision < film.delivered.value.revision;
+}
+
+bool GuideEntry::is_outdated_for(const store::Film& film) const {
+  return is_older_revision_for(film) ||
+         (predates(film.delivered.value) && standing_with(film) == Standing::kSuperseded);
 }
 
 bool GuideEntry::is_sidecar_seen_by(const store::Film& film) const {
@@ -166,13 +175,31 @@ GuideEntry::Standing GuideEntry::standing_with(const store::Film& film) const {
   if (last.sidecar == (last.record == Record::kWhole ? checksums_.sidecar : old_checksum_)) {
     return Standing::kLast;
   }
+  if (was_described(film, checksums_.sidecar)) return Standing::kDescribed;
   if (predates(last) && last.sidecar == 0) return Standing::kNeverNoted;
   const bool is_new = (!last.revision.empty() && checksums_.revision > last.revision) ||
                       !(film.seen.contains(checksums_.sidecar) || predates(last));
-  const bool may_widen =
-      last.record != Record::kIncomplete && film.window.value != store::Film::kClosedUntilDescribed;
-  return is_new && (may_widen || is_within(window_, film.window.value)) ? Standing::kNew
-                                                                        : Standing::kSuperseded;
+  return is_new && (may_widen_window_of(film) || is_within(window_, film.window.value))
+             ? Standing::kNew
+             : Standing::kSuperseded;
+}
+
+// In a copied library, a sidecar that an earlier release superseded and did not note looks new.
+// Only a later revision proves that it is.
+bool GuideEntry::may_widen_window_of(const store::Film& film) const {
+  const store::Delivered& last = film.delivered.value;
+  if (last.record == Record::kIncomplete) return false;
+  if (film.window.value == store::Film::kClosedUntilDescribed) return false;
+  return !last.had_unnoted_sidecars || !changes_window_of(film) ||
+         (!last.revision.empty() && checksums_.revision > last.revision);
+}
+
+// A window that the operator has applied, and has narrowed since, is no news.
+bool GuideEntry::changes_window_of(const store::Film& film) const {
+  const store::Delivered& last = film.delivered.value;
+  if (last.record != Record::kWhole) return !hides_what_was_delivered(film.window, last);
+  return checksums_.window != last.window &&
+         (!was_described(film, checksums_.window) || is_within(window_, film.window.value));
 }
 
 bool GuideEntry::may_narrow_description_of(const store::Film& film) const {
@@ -196,6 +223,11 @@ void GuideEntry::deliver_sidecar(store::Film& film, std::vector<std::string>& no
       return;
     case Standing::kLast:
       return note_sidecar(film);
+    case Standing::kDescribed: {
+      const std::vector<std::uint64_t>& all = film.described.value;
+      film.described.set({std::next(std::ranges::find(all, checksums_.sidecar)), all.end()});
+      return note_sidecar(film);
+    }
     case Standing::kNeverNoted: {
       const Labels labels = film.labels();
       film.own_labels.set(without(labels, sidecar_->labels));
@@ -205,6 +237,7 @@ void GuideEntry::deliver_sidecar(store::Film& film, std::vector<std::string>& no
     case Standing::kNew:
       apply_labels(film);  // first, as it reads the window's version
       apply_window_and_about(film);
+      if (!film.described.value.empty()) film.described.set({});
   }
   note_sidecar(film);
   if (window_ != film.window.value) notes.push_back(note_that_it_keeps("window", "describe"));
@@ -218,9 +251,7 @@ void GuideEntry::deliver_sidecar(store::Film& film, std::vector<std::string>& no
 void GuideEntry::apply_window_and_about(store::Film& film) const {
   const store::Delivered& last = film.delivered.value;
   const bool is_whole = last.record == Record::kWhole;
-  const bool changes_window =
-      is_whole ? checksums_.window != last.window : !hides_what_was_delivered(film.window, last);
-  if (changes_window || film.window.value == window_) film.window.set(window_);
+  if (changes_window_of(film) || film.window.value == window_) film.window.set(window_);
   const About& about = film.about.value;
   if (!is_whole || checksums_.about != last.about || about == sidecar_->about || about == About{}) {
     film.about.set(sidecar_->about);
@@ -236,8 +267,12 @@ void GuideEntry::apply_labels(store::Film& film) const {
   const bool may_be_a_copy = last.record == Record::kIncomplete &&
                              (film.about.value != About{} || film.window.value != LicenceWindow{});
   const bool is_in_doubt = may_be_a_copy || hides_what_was_delivered(film.own_labels, last);
-  const Labels taken_away =
-      without(without(is_in_doubt ? ours : last.labels, film.labels()), lapsed);
+  Labels had = ours;
+  std::erase_if(had, [&](const std::string& label) {
+    return !is_in_doubt && !std::ranges::binary_search(last.labels, label) &&
+           !was_described(film, checksum_of(Labels{label}));
+  });
+  const Labels taken_away = without(without(had, film.labels()), lapsed);
   const bool clears = sidecar_->clears_labels && !last.clears_labels && !is_in_doubt;
   if (clears) film.own_labels.set({});
   if (clears || ours != last.labels || film.sidecar_labels.value == ours || !lapsed.empty()) {
@@ -252,6 +287,7 @@ void GuideEntry::note_sidecar(store::Film& film) const {
   next.revision = std::max(next.revision, last.revision);
   next.label_option = last.label_option;
   next.recorded_since = last.recorded_since;
+  next.had_unnoted_sidecars = last.had_unnoted_sidecars;
   film.seen.insert(next.sidecar);
   if (last.sidecar != 0) film.seen.insert(last.sidecar);
   if (next != last) film.delivered.set(next);
@@ -272,7 +308,23 @@ void GuideEntry::deliver_label_option(store::Film& film, std::vector<std::string
   }
 }
 
+// The sidecar may lie in the library too, where ingest will meet it, perhaps with a mended summary.
+// Its own checksum goes last, so that ingest can then drop all that was described up to it.
+void GuideEntry::note_description(store::Film& film) const {
+  std::vector<std::uint64_t> all = film.described.value;
+  const auto add = [&](std::uint64_t checksum) {
+    std::erase(all, checksum);
+    all.push_back(checksum);
+    if (all.size() > store::Film::kMostDescribed) all.erase(all.begin());
+  };
+  add(checksums_.window);
+  for (const std::string& label : sidecar_->labels) add(checksum_of(Labels{label}));
+  if (film.seen.insert(checksums_.sidecar).second) add(checksums_.sidecar);
+  film.described.set(std::move(all));
+}
+
 void GuideEntry::describe(store::Film& film) const {
+  note_description(film);
   film.about.set(sidecar_->about);
   film.window.set(window_);
   Labels lapsed;

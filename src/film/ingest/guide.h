@@ -19,6 +19,8 @@ class GuideEntry {
   void describe(store::Film& film) const;
 
   bool is_older_revision_for(const store::Film& film) const;
+  bool is_outdated_for(const store::Film& film) const;  // by its revision or its date
+  bool predates(const store::Delivered& record) const;
   bool is_sidecar_seen_by(const store::Film& film) const;  // with this title and year
   bool contradicts(const store::Film& film) const;         // in its series, episode or year
   bool is_package_seen_by(const store::Film& film) const;
@@ -34,10 +36,19 @@ class GuideEntry {
 
  private:
   // Where the sidecar stands among those of a film. 2.0.0 applied them, and noted none.
-  enum class Standing : std::uint8_t { kOlderRevision, kSuperseded, kNeverNoted, kLast, kNew };
+  enum class Standing : std::uint8_t {
+    kOlderRevision,
+    kSuperseded,
+    kNeverNoted,
+    kDescribed,
+    kLast,
+    kNew
+  };
 
   Standing standing_with(const store::Film& film) const;
-  bool predates(const store::Delivered& record) const;
+  bool may_widen_window_of(const store::Film& film) const;
+  bool changes_window_of(const store::Film& film) const;
+  void note_description(store::Film& film) const;
   void deliver_sidecar(store::Film& film, std::vector<std::string>& notes) const;
   void apply_window_and_about(store::Film& film) const;
   void apply_labels(store::Film& film) const;
@@ -52,6 +63,8 @@ class GuideEntry {
   std::uint64_t old_checksum_ = 0;     // of the sidecar, as 3.0.0 noted it
   std::uint64_t titled_checksum_ = 0;  // of the sidecar, with its title and year
 };
+
+bool is_within(const LicenceWindow& inner, const LicenceWindow& outer);
 
 // As `kvod titles label` does. Takes labels that are tidy.
 void relabel(store::Film& film, const std::vector<std::string>& labels);

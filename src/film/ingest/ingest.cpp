@@ -7,6 +7,7 @@
 #include "film/ingest/delivery/delivery.h"
 #include "film/ingest/publish.h"
 #include "film/ingest/receipt.h"
+#include "film/ingest/remake.h"
 #include "film/ingest/scratch_file.h"
 #include "film/replication/refill.h"
 #include "service/store/catalog/catalog.h"
@@ -16,8 +17,6 @@
 namespace kvod::ingest {
 namespace {
 
-// Raised whenever a release mends what ingest makes of a master, so that --replace makes it anew.
-constexpr std::uint32_t kIngestRevision = 2;
 constexpr Seconds kSameLength = 0.25;  // two encodings of one cut differ by a few frames
 constexpr Seconds kHeadersError = 5;   // a header's length may be that of the sound
 
@@ -59,6 +58,7 @@ class Job {
         submission_(request.submission) {
     catalog_.prepare_to_change();
     submission_.master = identify_master();
+    submission_.relates_places = request.shift_places.has_value();
     // The lower half is random, as no two ingests make the same asset.
     submission_.asset = TitleId{submission_.master << 32 | std::random_device()() | 1};
   }
@@ -66,17 +66,21 @@ class Job {
   Outcome run(const std::function<void(double)>& progress) {
     const std::vector<store::Film> films = related_films();
     const Action action = decide(submission_, films);
-    if (action.kind == Action::Kind::kAdd) return add_edition(action, progress);
+    const EditionPlan plan = plan_for(action.film);
+    if (action.kind == Action::Kind::kAdd) return add_edition(action, plan, progress);
     submission_.film = action.film.key;
+    const bool is_current = action.kind == Action::Kind::kKeep;
     if (action.kind == Action::Kind::kReplace ||
-        (action.kind == Action::Kind::kKeep && must_be_made_anew(action.film))) {
-      return add_edition(action, progress);
+        (is_current && (plan.is_due || is_lost(action.film)))) {
+      return add_edition(action, plan, progress);
     }
     // A package may have come before its movie.
     if (std::ranges::count(films, action.film) == 0) {
       require_its_packages_checksum(request_, source_);
     }
-    return amend();
+    Outcome outcome = amend();
+    if (is_current) std::ranges::copy(plan.notes, std::back_inserter(outcome.changes));
+    return outcome;
   }
 
  private:
@@ -112,27 +116,30 @@ class Job {
     return films;
   }
 
-  // A store that was restored from the nodes alone may have no subtitles. Whoever held a cluster
-  // key that has since been changed could read the asset's own.
-  bool must_be_made_anew(const store::Film& film) {
+  // A store that was restored from the nodes alone may have no subtitles.
+  bool is_lost(const store::Film& film) {
     const store::Edition& edition = film.latest();
-    const TitleId id = edition.asset.id;
-    if (!assets_off_the_air(film.title(), catalog_.read_servers(), cluster_.keys).empty()) {
-      return true;
-    }
-    if (!edition.subtitles.empty() && !catalog_.subtitles(id, 0)) return true;
-    if (!submission_.replace) return false;
-    if (request_.limits.choices != Choices{}) return true;
-    const store::Ladder ladder = request_.ladder.value_or(edition.ladder());
-    const auto is_rejected_remake = [&](const auto& other) {
-      return other.first != id && other.second.rolled_back &&
-             other.second.is_from(submission_.master) &&
-             (ladder == edition.ladder() || ladder == other.second.ladder());
-    };
-    const Receipt then = Receipt::of(id, catalog_);
-    return std::ranges::none_of(film.editions, is_rejected_remake) &&
-           (edition.ingest_revision < kIngestRevision || then.keys != request_.mark_of_keys ||
-            then.stream_kbps > request_.limits.most_kbps() || ladder != edition.ladder());
+    return !assets_off_the_air(film.title(), catalog_.read_servers(), cluster_.keys).empty() ||
+           (!edition.subtitles.empty() && !catalog_.subtitles(edition.asset.id, 0));
+  }
+
+  Receipt new_receipt() const {
+    return {Receipt::stamp_of(source_), request_.mark_of_keys, request_.limits.most_kbps(),
+            submission_.master};
+  }
+
+  // Up to 4.0.0, only its receipt told what an edition was made for.
+  store::Provenance provenance_of(const store::Edition& edition) {
+    if (edition.provenance) return *edition.provenance;
+    return Receipt::of(edition.asset.id, catalog_).provenance();
+  }
+
+  EditionPlan plan_for(const store::Film& film) {
+    const EditionOrder order{submission_.master, new_receipt().provenance(request_.options),
+                             request_.ladder, submission_.replace,
+                             submission_.named_by == Submission::NamedBy::kIdOption};
+    return plan_edition(order, film,
+                        film.editions.empty() ? store::Provenance() : provenance_of(film.latest()));
   }
 
   // Decides again at the moment of writing, by the film as it is then.
@@ -169,13 +176,6 @@ class Job {
         catalog_.rewrite_receipt(id, receipt.encode());
       }
     }
-    if (request_.ladder && *request_.ladder != film.latest().ladder() && film.is_on_view() &&
-        film.latest().is_from(submission_.master)) {
-      notes.push_back(fmt::format("it keeps the renditions that it has: {}",
-                                  submission_.replace
-                                      ? "an edition with those that were asked for was rolled back"
-                                      : "--replace makes those that were asked for"));
-    }
     return {film.title(), Work::kAlreadyThere, std::move(notes)};
   }
 
@@ -205,32 +205,33 @@ class Job {
     return {old.place_shift, submission_.asset};
   }
 
-  Outcome add_edition(const Action& action, const std::function<void(double)>& progress) {
+  Outcome add_edition(const Action& action, const EditionPlan& plan,
+                      const std::function<void(double)>& progress) {
     const auto old = submission_.film ? std::optional(action.film.title()) : std::nullopt;
     if (!request_.disks_gone) require_disks(submission_.asset, old, catalog_, cluster_);
-    Limits limits = request_.limits;
-    if (old) limits.forerunner = {old->timeline.cadence(), action.kind == Action::Kind::kKeep};
+    const Limits limits = limits_for(request_.limits, plan.provenance.options,
+                                     old ? &action.film.latest() : nullptr, submission_.master);
     // So that a refusal does not take the hours of an encoding.
     if (old && source_.declared_length) {
       relate_places(action.film, *source_.declared_length, kHeadersError);
     }
 
     const ScratchFile asset;
-    const store::Ladder ladder =
-        request_.ladder.value_or(old ? action.film.latest().ladder() : store::Ladder());
-    Made made = make(request_, limits, ladder, source_, submission_.asset, asset, progress);
+    Made made = make(request_, limits, plan.ladder, source_, submission_.asset, asset, progress);
     if (!require_unchanged(source_) && hash_master(source_.path) != submission_.master) {
       refuse_as_changed();
     }
     store::Edition edition = store::Edition::of(made.title, submission_.master);
     edition.ingest_revision = kIngestRevision;
+    edition.provenance = plan.provenance;
     std::vector<AssetFile> files{{submission_.asset, asset.path()}};
     for (const auto& [listing, file] : made.renditions) {
       edition.renditions.push_back(listing);
       files.push_back({listing.asset.id, file.path()});
     }
-    if (!ladder.empty()) edition.asset.peak_kbps = made.peak_kbps;
+    if (!plan.ladder.empty()) edition.asset.peak_kbps = made.peak_kbps;
     if (old) {
+      require_same_sound(action.film.latest(), edition);
       std::tie(edition.place_shift, edition.place_basis) =
           relate_places(action.film, edition.timeline.length(), kSameLength);
     }
@@ -245,14 +246,14 @@ class Job {
       film.publish(edition);
     };
     const auto list = [&] {
+      // The film's first viewer may have come during the copying.
+      if (old) relate_places(action.film, edition.timeline.length(), kSameLength);
       made.title =
           catalog_
               .introduce(submission_.asset, action.film.key, deliver, submission_.guide.poster())
               .title();
     };
-    const Receipt receipt{Receipt::stamp_of(source_), request_.mark_of_keys, limits.most_kbps(),
-                          submission_.master};
-    publish(files, submission_.claim(), {made.subtitles, receipt.encode()}, list, catalog_,
+    publish(files, submission_.claim(), {made.subtitles, new_receipt().encode()}, list, catalog_,
             cluster_);
     std::ranges::move(notes, std::back_inserter(made.changes));
     return outcome_of(made);
@@ -277,9 +278,10 @@ std::string zone_of_licences(const Destination& cluster) {
 std::optional<Outcome> ingest(const Request& request, const std::function<void(double)>& progress) {
   const Source source = probe(request.file);
   if (!request.destination) {
-    request.submission.require_no_output_protection();
-    Made made = make(request, request.limits, request.ladder.value_or(store::Ladder()), source,
-                     TitleId{1}, ScratchFile(), progress);
+    require_no_output_protection(request.submission.guide, request.submission.protect);
+    Made made =
+        make(request, limits_for(request.limits, request.options, nullptr, 0),
+             request.ladder.value_or(store::Ladder()), source, TitleId{1}, ScratchFile(), progress);
     made.title.name = request.submission.unshared_name();
     made.title.film_id = request.submission.claim();
     return outcome_of(made);

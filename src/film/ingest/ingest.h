@@ -21,7 +21,8 @@ std::string zone_of_licences(const Destination& cluster);
 struct Request {
   std::filesystem::path file;
   Submission submission;  // but for its master and asset
-  Limits limits;
+  Limits limits;          // but for what the options decide
+  store::MasterOptions options;
   std::optional<Destination> destination;  // without one, the asset is made and discarded
   std::string mark_of_keys;                // the destination's, by Receipt::mark_of
   std::optional<Seconds> shift_places;     // by which a new master's scenes come later

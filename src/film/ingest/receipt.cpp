@@ -43,6 +43,10 @@ std::string Receipt::encode() const {
   return fmt::format("{}\n{}\n{}\n{}", stamp, keys, stream_kbps, master);
 }
 
+store::Provenance Receipt::provenance(store::MasterOptions options) const {
+  return {std::move(options), XXH3_64bits(keys.data(), keys.size()), stream_kbps};
+}
+
 // Earlier releases stored half of this, so it must come out the same.
 store::MasterHash hash_master(const std::filesystem::path& path) {
   constexpr std::uint64_t kPieceBytes = 1 << 20;

@@ -15,6 +15,7 @@ struct Receipt {
   static std::string stamp_of(const Source& source);
 
   std::string encode() const;
+  store::Provenance provenance(store::MasterOptions options = {}) const;
 
   std::string stamp;       // of the file in which the master was last seen
   std::string keys;        // the mark of those that opened the store, where the asset's key lies

@@ -13,6 +13,7 @@
 #include "film/ingest/batch.h"
 #include "film/ingest/plan/ladder.h"
 #include "film/ingest/receipt.h"
+#include "film/ingest/remake.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/at_least.h"
 #include "operate/commands/cluster_option.h"
@@ -35,7 +36,7 @@ struct IngestOptions {
   bool dry_run = false;
   bool json = false;
   cluster::Budgets budgets;  // of a dry run
-  Seconds longest_group = ingest::kLongestUsualBlock;
+  std::optional<Seconds> longest_group;
   ingest::Choices choices;
   std::optional<store::Ladder> ladder;
   unsigned jobs = std::max(2U, std::thread::hardware_concurrency() / 8);
@@ -161,17 +162,16 @@ void ingest_all(const IngestOptions& options, const cluster::Budgets& budgets,
   }
   const std::string mark_of_keys = destination ? ingest::Receipt::mark_of(*destination) : "";
   const auto take = [&](const ingest::Delivery& film) {
-    const Turn turn = ingest_one({.file = film.file,
-                                  .limits = {.stream_kbps = budgets.bitrate_kbps,
-                                             .longest_block = options.longest_group,
-                                             .choices = options.choices,
-                                             .max_kbps = budgets.max_bitrate_kbps},
-                                  .destination = destination,
-                                  .mark_of_keys = mark_of_keys,
-                                  .shift_places = options.shift_places,
-                                  .disks_gone = options.disks_gone,
-                                  .ladder = options.ladder},
-                                 film, batch, options.json);
+    const Turn turn = ingest_one(
+        {.file = film.file,
+         .limits = {.stream_kbps = budgets.bitrate_kbps, .max_kbps = budgets.max_bitrate_kbps},
+         .options = ingest::options_of(options.choices, options.longest_group),
+         .destination = destination,
+         .mark_of_keys = mark_of_keys,
+         .shift_places = options.shift_places,
+         .disks_gone = options.disks_gone,
+         .ladder = options.ladder},
+        film, batch, options.json);
     if (std::fflush(stdout) != 0) os::cannot_write("standard output");
     return turn;
   };
@@ -225,7 +225,7 @@ void add_ingest(CLI::App& app) {
           "--longest-group", options->longest_group,
           "Seconds between key frames up to which a master is kept; longer ones slow its jumps")
       ->check(at_least(0) & CLI::Range(ingest::kShortestBlock, ingest::kLongestBlock))
-      ->capture_default_str();
+      ->default_str(fmt::format("{}", ingest::kLongestUsualBlock));
   add_choices(command, options->choices);
   command.add_option_function<std::string>(
       "--renditions",

@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/core/timecode.h"
+#include "film/ingest/batch.h"
 #include "film/ingest/copies.h"
 #include "film/ingest/delivery/delivery.h"
-#include "film/ingest/guide.h"
 #include "film/media/asset_folder.h"
 #include "film/media/mp4/uuid.h"
 #include "operate/cluster/credentials.h"
@@ -231,15 +231,21 @@ Title set_labels(store::Catalog& catalog, const std::string& name,
 
 Title set_protection(store::Catalog& catalog, const std::string& name,
                      const std::optional<Protection>& protection) {
-  return catalog.amend(name, [&](store::Film& film) { film.protection.set(protection); }).title();
+  return catalog.amend(name, [&](store::Film& film) { ingest::set_protection(film, protection); })
+      .title();
 }
 
 Title set_metadata(store::Catalog& catalog, const std::string& name,
-                   const std::filesystem::path& sidecar, const std::string& zone) {
+                   const std::filesystem::path& sidecar, const std::string& zone,
+                   const ingest::ProtectionOrder& order) {
   const ingest::GuideEntry guide(ingest::read_sidecar(sidecar), {}, zone);
-  return catalog.amend(
-                    name, [&](store::Film& film) { guide.describe(film); }, guide.poster())
-      .title();
+  std::vector<std::string> notes;
+  const auto apply = [&](store::Film& film) {
+    notes = ingest::apply_terms(guide, order, ingest::Occasion::kDescription, film);
+  };
+  Title title = catalog.amend(name, apply, guide.poster()).title();
+  for (const std::string& note : notes) fmt::print(stderr, "{}: {}\n", title.name, note);
+  return title;
 }
 
 // Enough of the directory to show these titles' copies, which spares reading all the others.
@@ -254,12 +260,13 @@ Directory directory_of(const std::vector<Title>& titles, store::Catalog& catalog
 
 // A name stands for its film's last edition. If several films have the name, it takes an id.
 Title unretire(const cluster::Cluster& cluster, store::Catalog& catalog,
-               const std::string& name_or_id) {
+               const std::string& name_or_id, bool keep_places) {
   const Directory directory = catalog.read();
   const std::vector<const Title*> titles = upkeep::find_retired_by(directory, name_or_id);
   if (titles.empty()) throw Error("no retired title is named '{}'", name_or_id);
   Title title = catalog.unretire(*titles.front(), [&](FilmKey film) {
-    return store::Subscribers(cluster::store_config(cluster)).anybody_has_place(film);
+    return !keep_places &&
+           store::Subscribers(cluster::store_config(cluster)).anybody_has_place(film);
   });
   if (title.window == store::Film::kClosedUntilDescribed) {
     fmt::print(
@@ -282,6 +289,9 @@ void add_titles(CLI::App& app) {
   const CLI::Option* name = retire->add_option("name", "The title's name")->required();
   CLI::App* back = command.add_subcommand("unretire", "Put a retired title back on view");
   const CLI::Option* retired = back->add_option("name", "The title's name or id")->required();
+  const CLI::Option* keep_places =
+      back->add_option("--places", "Leave viewers' places at their times, in another length")
+          ->check(CLI::IsMember({"keep"}));
   CLI::App* rename = command.add_subcommand("rename", "Give a title another name");
   const CLI::Option* old_name = rename->add_option("name", "The title's name")->required();
   const CLI::Option* new_name = rename->add_option("new-name", "Its new one")->required();
@@ -295,6 +305,10 @@ void add_titles(CLI::App& app) {
   const CLI::Option* described = guide->add_option("name", "The title's name")->required();
   const CLI::Option* sidecar =
       guide->add_option("sidecar", "A TOML file, or an ADI package's XML")->required();
+  const auto answer = std::make_shared<ingest::Batch::Options>();
+  guide->add_flag("--clear", answer->clear, "Leave unprotected what asks for protection");
+  guide->add_flag("--protect", answer->protect, "Give it to apps only encrypted")
+      ->excludes("--clear");
   CLI::App* protect = command.add_subcommand("protect", "Give a title new content keys");
   const CLI::Option* to_protect = protect->add_option("name", "The title's name")->required();
   const auto keys = std::make_shared<ingest::KeyOrder>();
@@ -320,14 +334,15 @@ void add_titles(CLI::App& app) {
     if (*retire) {
       changed = {catalog.retire(name->as<std::string>())};
     } else if (*back) {
-      changed = {unretire(cluster, catalog, retired->as<std::string>())};
+      changed = {unretire(cluster, catalog, retired->as<std::string>(), keep_places->count() > 0)};
     } else if (*rename) {
       changed = {catalog.rename(old_name->as<std::string>(), new_name->as<std::string>())};
     } else if (*label) {
       changed = {set_labels(catalog, labelled->as<std::string>(), *labels)};
     } else if (*guide) {
       changed = {set_metadata(catalog, described->as<std::string>(), sidecar->as<std::string>(),
-                              ingest::zone_of_licences(connect_to(cluster)))};
+                              ingest::zone_of_licences(connect_to(cluster)),
+                              answer->protection_order())};
     } else if (*protect) {
       changed = {set_protection(catalog, to_protect->as<std::string>(), keys->fulfil())};
     } else if (*unprotect) {

@@ -1,5 +1,8 @@
 #include "service/store/film.h"
 
+#include <fmt/format.h>
+#include <xxhash.h>
+
 #include <algorithm>
 #include <iterator>
 #include <utility>
@@ -41,6 +44,22 @@ Ladder Edition::ladder() const {
   Ladder orders(renditions.size());
   std::ranges::transform(renditions, orders.begin(), &Rendition::order);
   return orders;
+}
+
+// This is stored, so it must come out the same in every release. The longest group only permits
+// something, and so is no reason for another edition.
+std::uint64_t checksum_of_order(MasterHash master, const Ladder& ladder,
+                                const MasterOptions& options) {
+  const auto number = [](const auto& given) { return given ? static_cast<int>(*given) : -1; };
+  std::string text = fmt::format("{} {} {} {}", number(options.scan), number(options.gaps),
+                                 number(options.codec), fmt::join(options.sound, " "));
+  for (const auto& [lines, kbps] : ladder) text += fmt::format(" {}p:{}", lines, kbps);
+  return XXH3_64bits_withSeed(text.data(), text.size(), lower_half(master));
+}
+
+EditionTrace Edition::trace() const {
+  const Provenance made = provenance.value_or(Provenance{});
+  return {checksum_of_order(master, ladder(), made.options), made.keys, place_basis};
 }
 
 std::string distinct_id(const std::string& name, FilmKey key) {
@@ -147,10 +166,32 @@ void Film::unretire(TitleId edition) {
   if (!editions.contains(edition)) throw Error("the title has been purged");
   if (current.value != edition) {
     if (is_on_view()) throw Error("'{}' is on view in its place: retire that first", name.value);
-    if (editions.contains(current.value)) editions.at(current.value).rolled_back = true;
+    std::optional<EditionTrace> rejected = purged_current.value;
+    if (const auto last = editions.find(current.value); last != editions.end()) {
+      last->second.rolled_back = true;
+      rejected = last->second.trace();
+    }
+    std::vector<EditionTrace> all = rollbacks.value;
+    std::erase(all, editions.at(edition).trace());
+    if (rejected) all.push_back(*rejected);
+    if (all.size() > kMostRollbacks) all.erase(all.begin());
+    rollbacks.set(std::move(all));
   }
   current.set(edition);
   retired.set(false);
+}
+
+std::optional<Edition> Film::purge(TitleId edition) {
+  auto erased = editions.extract(edition);
+  if (!erased) return std::nullopt;
+  if (edition == current.value) purged_current.set(erased.mapped().trace());
+  return std::move(erased.mapped());
+}
+
+TitleId Film::place_basis() const {
+  const bool is_purged = !editions.contains(current.value);
+  return is_purged && purged_current.value ? purged_current.value->place_basis
+                                           : latest().place_basis;
 }
 
 // A store that was restored from an older state counts again from there. Following the date lets

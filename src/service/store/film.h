@@ -63,12 +63,47 @@ struct Rendition {
   bool operator==(const Rendition&) const = default;
 };
 
+// The options of ingest that decided how a master was read and encoded. Whatever is empty was not
+// given.
+struct MasterOptions {
+  std::optional<std::uint32_t> scan;  // numbered as in ingest::Choices, like the next
+  std::optional<std::uint32_t> gaps;
+  std::vector<std::string> sound;  // each track as --sound spells it
+  std::optional<VideoCodec> codec;
+  std::optional<Seconds> longest_group;
+
+  bool operator==(const MasterOptions&) const = default;
+};
+
+// How an edition was made, and for which cluster.
+struct Provenance {
+  MasterOptions options;
+  std::uint64_t keys = 0;  // a mark of those that opened the store, where the asset's key lies
+  double most_kbps = 0;    // that a title might take
+
+  bool operator==(const Provenance&) const = default;
+};
+
+// A checksum of all that the operator can ask to have otherwise in an edition.
+std::uint64_t checksum_of_order(MasterHash master, const Ladder& ladder,
+                                const MasterOptions& options);
+
+// What a film remembers of an edition that the operator took off view, also after its purge.
+struct EditionTrace {
+  std::uint64_t order = 0;  // by checksum_of_order()
+  std::uint64_t keys = 0;   // as in Provenance
+  TitleId place_basis{};
+
+  bool operator==(const EditionTrace&) const = default;
+};
+
 // What one ingest made of one master.
 struct Edition {
   static Edition of(const Title& title, MasterHash master);
   bool is_from(MasterHash hash) const { return master == hash || master == lower_half(hash); }
   std::vector<Asset> assets() const;  // the main one first
   Ladder ladder() const;
+  EditionTrace trace() const;
   bool operator==(const Edition&) const = default;
 
   Asset asset;
@@ -86,6 +121,7 @@ struct Edition {
   Version replaced_at = 0;            // when another edition last took its place
   bool rolled_back = false;           // the operator once put another edition in its place
   std::vector<Rendition> renditions;
+  std::optional<Provenance> provenance;  // none up to 4.0.0, or for a recording
 };
 
 // Where a film's id came from, weakest first. All but the last are provisional. The numbers are
@@ -142,11 +178,31 @@ struct Delivered {
   std::optional<std::uint64_t> label_option = 0;  // a checksum; empty if that was not noted
   Record record = Record::kWhole;
   Version recorded_since = 0;  // a sidecar from before this date belongs to an earlier release
+  bool had_unnoted_sidecars = false;  // the record is or was kIncomplete
 
   bool operator==(const Delivered&) const = default;
 };
 
+// What a package asks for its film, least first. The numbers are stored.
+enum class Demand : std::uint8_t { kNone = 0, kEncryption = 1, kOutputProtection = 2 };
+
+// The calls for protection that have been answered. The film's protection is the answer, or the
+// operator's later word, so the same call never changes it again.
+struct Answered {
+  // The most that a package has asked for. Empty in a film of 4.0.0, which did not note that.
+  std::optional<Demand> demand = Demand::kNone;
+  std::uint64_t protect_option = 0;  // a checksum of the last; kAnyKeys if it named no keys
+
+  static constexpr std::uint64_t kAnyKeys = 1;
+
+  bool operator==(const Answered&) const = default;
+};
+
 struct Film {
+  // How much a film remembers of these. The oldest go first.
+  static constexpr std::size_t kMostRollbacks = 32;
+  static constexpr std::size_t kMostDescribed = 256;
+
   static Film of(const Title& title);  // with that one edition
 
   // The window of a film whose old editions disagreed about its rights.
@@ -165,6 +221,9 @@ struct Film {
 
   void publish(const Edition& edition);  // in place of the current one
   void unretire(TitleId edition);
+  // Removes an edition, and returns it. Empty if the film has no such edition.
+  std::optional<Edition> purge(TitleId edition);
+  TitleId place_basis() const;  // of the edition that was last on view
   // Gives a new version to the film, and to each part that was set since it was `before`.
   void date_changes(const Film& before, Version now);
 
@@ -178,7 +237,8 @@ struct Film {
   static auto parts(auto& film) {
     return std::tie(film.identity, film.name, film.current, film.retired, film.copies, film.about,
                     film.window, film.sidecar_labels, film.own_labels, film.delivered,
-                    film.lapsed_labels, film.protection);
+                    film.lapsed_labels, film.protection, film.answered, film.described,
+                    film.rollbacks, film.purged_current);
   }
 
   bool operator==(const Film&) const = default;
@@ -198,6 +258,11 @@ struct Film {
   // A sidecar's labels that `titles describe` dropped, though it said nothing of labels.
   Versioned<std::vector<std::string>> lapsed_labels;
   Versioned<std::optional<Protection>> protection;
+  Versioned<Answered> answered;
+  // Checksums of what `titles describe` has applied and ingest has yet to meet, oldest first.
+  Versioned<std::vector<std::uint64_t>> described;
+  Versioned<std::vector<EditionTrace>> rollbacks;  // the editions that were rejected, oldest first
+  Versioned<std::optional<EditionTrace>> purged_current;  // the last to be purged while current
   // These only grow, so that no repeat is taken for news.
   std::set<std::string> delivered_as;  // names and ids
   std::set<MasterHash> masters;        // those of purged editions too

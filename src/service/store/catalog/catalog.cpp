@@ -411,12 +411,13 @@ Title Catalog::rename(std::string_view name, const std::string& new_name) {
 
 Title Catalog::unretire(const Title& edition, const std::function<bool(FilmKey)>& has_places) {
   const auto bring_back = [&](Film& film) {
-    const TitleId basis = film.latest().place_basis;
+    const TitleId basis = film.place_basis();
     film.unretire(edition.id);
-    if (film.latest().place_basis == basis || !has_places(film.key)) return;
+    if (film.place_basis() == basis || !has_places(film.key)) return;
     throw Error(
-        "viewers have places in an edition of another length: unretire that, and ingest this one's "
-        R"(master with --id "{}" --replace and --places)",
+        "viewers have places in an edition of another length: give --places keep to leave them at "
+        "their times or, to shift them, unretire that edition and ingest this one's master with "
+        R"(--id "{}" --replace and --places)",
         film.identity.value.id);
   };
   return amend(edition.film_key(), bring_back).title();
@@ -435,8 +436,8 @@ void Catalog::purge(const Title& edition) {
       commit(transaction, {});
       continue;
     }
-    const auto erased = film.editions.extract(edition.id);
-    for (const Asset& asset : erased.mapped().assets()) {
+    const auto erased = film.purge(edition.id);
+    for (const Asset& asset : erased->assets()) {
       transaction.writes.push_back(mark_purged(asset.id));
     }
     transaction.writes.push_back(detach_all(edition.id));

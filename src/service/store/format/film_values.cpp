@@ -28,7 +28,67 @@ Asset read_asset(const auto& in) {
   return asset;
 }
 
+void write_provenance(const Provenance& provenance, stored::Edition::Provenance& out) {
+  const MasterOptions& options = provenance.options;
+  if (options.scan) out.set_scan(*options.scan);
+  if (options.gaps) out.set_gaps(*options.gaps);
+  out.mutable_sound()->Add(options.sound.begin(), options.sound.end());
+  if (options.codec) out.set_codec(raw(*options.codec));
+  if (options.longest_group) out.set_longest_group(*options.longest_group);
+  out.set_keys(provenance.keys);
+  out.set_most_kbps(provenance.most_kbps);
+}
+
+Provenance read_provenance(const stored::Edition::Provenance& in) {
+  MasterOptions options{.sound = {in.sound().begin(), in.sound().end()}};
+  if (in.has_scan()) options.scan = in.scan();
+  if (in.has_gaps()) options.gaps = in.gaps();
+  if (in.has_codec()) options.codec = static_cast<VideoCodec>(in.codec());
+  if (in.has_longest_group()) options.longest_group = in.longest_group();
+  return {std::move(options), in.keys(), in.most_kbps()};
+}
+
+void write_trace(const EditionTrace& trace, stored::Film::EditionTrace& out) {
+  out.set_order(trace.order);
+  out.set_keys(trace.keys);
+  out.set_place_basis(raw(trace.place_basis));
+}
+
+EditionTrace read_trace(const stored::Film::EditionTrace& in) {
+  return {in.order(), in.keys(), TitleId{in.place_basis()}};
+}
+
+void write_decisions(const Film& film, stored::Film& out) {
+  const Answered& answered = film.answered.value;
+  out.mutable_answered()->set_protect_option(answered.protect_option);
+  if (answered.demand) out.mutable_answered()->set_demand(raw(*answered.demand));
+  out.mutable_described()->Add(film.described.value.begin(), film.described.value.end());
+  for (const EditionTrace& trace : film.rollbacks.value) write_trace(trace, *out.add_rollbacks());
+  if (film.purged_current.value) {
+    write_trace(*film.purged_current.value, *out.mutable_purged_current());
+  }
+}
+
+// This follows the rest of the film, from which it fills in what 4.0.0 did not store.
+void read_decisions(const stored::Film& in, Film& film) {
+  if (!in.has_answered()) {
+    film.answered.value = {std::nullopt, film.protection.version > 0 ? Answered::kAnyKeys : 0};
+    Delivered& delivered = film.delivered.value;
+    delivered.had_unnoted_sidecars =
+        delivered.recorded_since > 0 && delivered.record != Delivered::Record::kOnlyChecksum;
+    return;
+  }
+  film.answered.value = {std::nullopt, in.answered().protect_option()};
+  if (in.answered().has_demand()) {
+    film.answered.value.demand = static_cast<Demand>(in.answered().demand());
+  }
+  film.described.value.assign(in.described().begin(), in.described().end());
+  for (const auto& trace : in.rollbacks()) film.rollbacks.value.push_back(read_trace(trace));
+  if (in.has_purged_current()) film.purged_current.value = read_trace(in.purged_current());
+}
+
 void write_edition(const Edition& edition, stored::Edition& out) {
+  if (edition.provenance) write_provenance(*edition.provenance, *out.mutable_provenance());
   write_asset(edition.asset, out);
   for (const auto& [asset, order] : edition.renditions) {
     stored::Edition::Rendition& rendition = *out.add_renditions();
@@ -89,6 +149,7 @@ void write_delivered(const Delivered& delivered, stored::Film::Delivered& out) {
   if (delivered.label_option) out.set_label_option(*delivered.label_option);
   out.set_record(raw(delivered.record));
   out.set_recorded_since(delivered.recorded_since);
+  out.set_had_unnoted_sidecars(delivered.had_unnoted_sidecars);
 }
 
 Delivered read_delivered(const stored::Film::Delivered& in) {
@@ -101,7 +162,8 @@ Delivered read_delivered(const stored::Film::Delivered& in) {
           .qualifiers = {in.series(), in.season(), in.episode(), in.year()},
           .label_option = in.has_label_option() ? std::optional(in.label_option()) : std::nullopt,
           .record = static_cast<Delivered::Record>(in.record()),
-          .recorded_since = in.recorded_since()};
+          .recorded_since = in.recorded_since(),
+          .had_unnoted_sidecars = in.had_unnoted_sidecars()};
 }
 
 void write_protection(const Protection& protection, stored::Protection& out) {
@@ -170,6 +232,7 @@ Edition read_edition(const stored::Edition& in) {
       .ingest_revision = in.ingest_revision(),
       .replaced_at = in.replaced_at(),
       .rolled_back = in.rolled_back()};
+  if (in.has_provenance()) edition.provenance = read_provenance(in.provenance());
   if (in.has_live_since_ms()) {
     edition.timeline.extent.live_since.emplace(std::chrono::milliseconds(in.live_since_ms()));
     edition.timeline.extent.is_planned = in.end_is_planned();
@@ -219,6 +282,7 @@ std::string encode(const Film& film) {
   add_all(out.mutable_delivered_as(), film.delivered_as);
   add_all(out.mutable_masters(), film.masters);
   add_all(out.mutable_seen(), film.seen);
+  write_decisions(film, out);
   out.set_version(film.version);
   std::apply([&](const auto&... part) { (out.add_part_versions(part.version), ...); },
              Film::parts(film));
@@ -257,6 +321,7 @@ Film decode_film(std::string_view value) {
     if (next < in.part_versions_size()) part.version = in.part_versions(next++);
   };
   std::apply([&](auto&... part) { (read_version(part), ...); }, Film::parts(film));
+  read_decisions(in, film);
   return film;
 }
 

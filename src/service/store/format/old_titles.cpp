@@ -49,6 +49,7 @@ Delivered old_deliveries(const stored::OldTitle& old, const Film& film, Date upg
     delivered.recorded_since =
         old.upgraded() != 0 ? old.upgraded() : upgraded.time_since_epoch().count();
   }
+  delivered.had_unnoted_sidecars = delivered.record == Delivered::Record::kIncomplete;
   return delivered;
 }
 

@@ -1,0 +1,283 @@
+// What the operator decided is stored, and no delivery opens a film against it.
+#include <gmock/gmock.h>
+
+#include "film/ingest/test_catalog.h"
+
+namespace kvod::ingest {
+namespace {
+
+using store::Film;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Protect = ProtectionOrder::Kind;
+
+class Decisions : public testing::Test, protected TestCatalog {
+ protected:
+  static Metadata dune(std::uint32_t minor, const std::string& asks_for = {},
+                       const std::string& id = "p/1") {
+    return {.id = id,
+            .name = "Dune",
+            .package = std::hash<std::string>()(id) + minor,
+            .revision = {1, minor},
+            .protection = asks_for};
+  }
+
+  void unprotect(FilmKey key) {
+    amend(key, [](Film& film) { set_protection(film, std::nullopt); });
+  }
+
+  // Leaves of a film only what 4.0.0 would have stored.
+  void store_as_fourth_release(FilmKey key) {
+    store::stored::Film old;
+    store::parse_into(old, store::encode(state.films.at(key)));
+    old.clear_answered();
+    old.clear_described();
+    old.clear_rollbacks();
+    old.mutable_delivered()->clear_had_unnoted_sidecars();
+    old.mutable_part_versions()->Truncate(12);
+    for (auto& edition : *old.mutable_editions()) edition.clear_provenance();
+    state.films.at(key) = store::decode_film(store::versioned(old));
+  }
+
+  // A retired film of 3.0.0, whose master 2 took the place of master 1.
+  FilmKey redelivered_before_the_upgrade(const Metadata& last) {
+    const FilmKey key = ingest({"movie", 2, last}).film.key;
+    migrate(key);
+    Film& film = state.films.at(key);
+    film.masters.insert(1);
+    film.delivered.value.record = store::Delivered::Record::kIncomplete;
+    film.delivered.value.had_unnoted_sidecars = film.retired.value = true;
+    return key;
+  }
+};
+
+TEST_F(Decisions, EveryPackageThatAnUpgradedFilmHasHadIsItsOwnInAnyOrder) {
+  for (const bool is_a_copy : {false, true}) {
+    for (const auto& order : {std::vector{1, 2, 1, 2}, std::vector{2, 1, 2, 1}}) {
+      state = {};
+      const FilmKey key = redelivered_before_the_upgrade(dune(0, "", "p/2"));
+      for (const int month : order) {
+        Metadata sidecar = dune(0, "", "p/" + std::to_string(month));
+        sidecar.movie_md5 = "0123";
+        ingest({"movie", static_cast<store::MasterHash>(month),
+                is_a_copy ? written_now(sidecar) : sidecar});
+      }
+      ASSERT_EQ(state.films.size(), 1);
+      const Title title = state.films.at(key).title();
+      EXPECT_TRUE(title.retired);
+      EXPECT_EQ(title.film_id, "p/2");
+      EXPECT_THAT(title.aliases, Contains("p/1"));
+    }
+  }
+}
+
+TEST_F(Decisions, ThePackageOfAnEditionThatWasPurgedBeforeTheUpgradeIsNoNewFilm) {
+  redelivered_before_the_upgrade(dune(0, "", "p/2"));
+  ingest({"movie", 2, dune(0, "", "p/2")});
+  EXPECT_THROW(ingest({"movie", 3, dune(0, "", "p/0")}), Error);
+}
+
+TEST_F(Decisions, APackageThatTheThirdReleaseTookIsStillAskedAboutProtection) {
+  for (const bool was_seen_by_the_fourth : {false, true}) {
+    for (const std::string field : {"Encryption", "Copy_Protection"}) {
+      state = {};
+      const FilmKey key = ingest({"a", 1, dune(0)}).film.key;
+      migrate(key);
+      if (was_seen_by_the_fourth) store_as_fourth_release(ingest({"a", 1, dune(0)}).film.key);
+      if (field == "Encryption") {
+        EXPECT_TRUE(ingest({"a", 1, dune(0, field)}).film.protection.value);
+      } else {
+        EXPECT_THROW(ingest({"a", 1, dune(0, field)}), Error);
+      }
+    }
+  }
+}
+
+TEST_F(Decisions, AFilmThatWasLeftClearStaysSoAndIngestSaysIt) {
+  for (const bool is_of_the_fourth : {false, true}) {
+    for (const Protect first : {Protect::kClear, Protect::kIfItsPackageAsks}) {
+      state = {};
+      const FilmKey key = ingest({"a", 1, dune(0, "Encryption")}, {.protect = first}).film.key;
+      if (first != Protect::kClear) unprotect(key);
+      if (is_of_the_fourth) store_as_fourth_release(key);
+      for (const std::uint32_t minor : {0, 1}) {
+        const Action again = ingest({"a", 1, dune(minor, "Encryption")});
+        EXPECT_FALSE(again.film.protection.value);
+        EXPECT_THAT(again.notes, Contains(HasSubstr("stays clear")));
+      }
+      EXPECT_THROW(ingest({"a", 1, dune(2, "Copy_Protection")}), Error);
+    }
+  }
+}
+
+TEST_F(Decisions, ADescriptionAnswersItsPackagesCallForProtectionAsIngestDoes) {
+  const FilmKey key = ingest({"a", 1, closing_in(2020, dune(0))}).film.key;
+  const store::CatalogState clear = state;
+  EXPECT_THROW(describe(key, dune(1, "Copy_Protection")), Error);
+  EXPECT_EQ(state.films, clear.films);
+  EXPECT_TRUE(describe(key, dune(1, "Encryption")).protection.value);
+  state = clear;
+  describe(key, dune(1, "Encryption"), Protect::kClear);
+  EXPECT_FALSE(ingest({"a", 1, dune(1, "Encryption")}).film.protection.value);
+}
+
+TEST_F(Decisions, AnOlderRevisionProtectsNothing) {
+  ingest({"a", 2, dune(2)});
+  EXPECT_FALSE(ingest({"a", 1, dune(1, "Encryption")}).film.protection.value);
+}
+
+TEST_F(Decisions, ARepeatOfProtectDoesNotUndoUnprotect) {
+  const Options protect{.replace = true, .protect = Protect::kWithAnyKeys};
+  unprotect(ingest({"a", 1}, protect).film.key);
+  EXPECT_FALSE(ingest({"a", 1}, protect).film.protection.value);
+  EXPECT_TRUE(ingest({"a", 2}, protect).film.protection.value);
+}
+
+TEST_F(Decisions, ASidecarThatWasDescribedIsNoNewsEvenWithAMendedSummary) {
+  for (const char* summary : {"", "Mended."}) {
+    state = {};
+    const FilmKey key = ingest({"a", 1, closing_in(2090, {.labels = {"hd"}})}).film.key;
+    Metadata renewal = closing_in(2099, {.labels = {"hd", "kids"}});
+    describe(key, renewal);
+    describe(key, closing_in(2020));
+    const Film closed = amend(key, [](Film& film) { relabel(film, {"hd"}); });
+    renewal.about.summary = summary;
+    const Film after = ingest({"a", 1, renewal}).film;
+    EXPECT_EQ(after.window.value, closed.window.value);
+    EXPECT_THAT(after.labels(), ElementsAre("hd"));
+  }
+}
+
+TEST_F(Decisions, IngestSaysWhenItWidensAWindowOrAddsALabel) {
+  ingest({"a", 1, closing_in(2020)});
+  EXPECT_THAT(ingest({"a", 1, closing_in(2099, {.labels = {"kids"}})}).notes,
+              ElementsAre(HasSubstr("wider"), HasSubstr("kids")));
+}
+
+TEST_F(Decisions, AStrayCopyIsNoWayAroundAFilmsRestrictions) {
+  const std::vector<std::function<void(FilmKey)>> restrictions{
+      [&](FilmKey key) { amend(key, [&](Film& film) { set_protection(film, new_keys()); }); },
+      [&](FilmKey key) { amend(key, [](Film& film) { relabel(film, {"adult"}); }); },
+      [&](FilmKey key) { describe(key, closing_in(2020)); }};
+  for (const auto& sidecar : {std::optional<Metadata>(), std::optional(closing_in(2099))}) {
+    for (const auto& restrict_film : restrictions) {
+      state = {};
+      restrict_film(ingest({"Dune", 1, sidecar}).film.key);
+      ingest({"Dune (copy)", 1, sidecar}, {.beside = "Dune"});
+      EXPECT_EQ(state.films.size(), 1);
+    }
+  }
+}
+
+TEST_F(Decisions, AFirstSidecarThatRetitlesAFilmGivesItNoLabelUnlessItIsConfirmed) {
+  const Metadata bunny{.id = "p/2", .name = "Bunny", .labels = {"kids"}};
+  ingest({"movie", 1});
+  EXPECT_THROW(ingest({"movie", 1, bunny}), Error);
+  ingest({"movie", 1, bunny}, {.id = "movie"});
+  const Title title = ingest({"movie", 1, bunny}).film.title();
+  EXPECT_EQ(title.name, "Bunny");
+  EXPECT_EQ(title.film_id, "p/2");
+}
+
+TEST_F(Decisions, OnlyTheOperatorWidensAWindowThatAnUnnotedSidecarMayHaveHad) {
+  const FilmKey key = ingest({"a", 1, closing_in(2090)}).film.key;
+  const LicenceWindow ended = ingest({"a", 1, closing_in(2020)}).film.window.value;
+  migrate(key);
+  ingest({"a", 1, closing_in(2020)});
+  EXPECT_EQ(ingest({"a", 1, written_now(closing_in(2090))}).film.window.value, ended);
+  store_as_fourth_release(key);
+  EXPECT_EQ(ingest({"a", 1, written_now(closing_in(2090))}).film.window.value, ended);
+  EXPECT_NE(describe(key, closing_in(2090)).window.value, ended);
+  EXPECT_THAT(ingest({"a", 1, written_now(closing_in(2090))}).notes, ElementsAre());
+}
+
+TEST_F(Decisions, ARepeatWithAnOptionMakesNothingAndUndoesNoRollbackEvenAfterAPurge) {
+  const FilmKey key = ingest({"a", 1}).film.key;
+  Options h264{.replace = true, .choices = {.codec = VideoCodec::kH264}};
+  const Film remade = ingest({"a", 1}, h264).film;
+  ASSERT_NE(remade.current.value, key);
+  EXPECT_EQ(ingest({"a", 1}, h264).film, remade);
+  roll_back(key, key);
+  EXPECT_EQ(ingest({"a", 1}, h264).film.current.value, key);
+  amend(key, [&](Film& film) { film.purge(remade.current.value); });
+  EXPECT_EQ(ingest({"a", 1}, h264).film.current.value, key);
+  h264.id = "a";
+  EXPECT_NE(ingest({"a", 1}, h264).film.current.value, key);
+}
+
+TEST_F(Decisions, ANewClusterKeyRemakesAFilmAsItIsWhateverWasRolledBack) {
+  const store::MasterOptions sound{.sound = {"3,4:eng"}};
+  const Options ladder{.replace = true, .ladder = store::Ladder{{360, 700}}};
+  for (const Options& routine : {Options{.replace = true}, ladder}) {
+    state = {};
+    const FilmKey key = ingest({"a", 1}, {.choices = sound}).film.key;
+    ingest({"a", 1}, ladder);
+    roll_back(key, key);
+    ++cluster_keys;
+    const store::Edition remade = ingest({"a", 1}, routine).film.latest();
+    EXPECT_EQ(remade.provenance, (store::Provenance{sound, cluster_keys}));
+    EXPECT_THAT(remade.ladder(), ElementsAre());
+  }
+}
+
+TEST_F(Decisions, PlacesBringBackARolledBackCutOnlyIfUnretireCannot) {
+  for (const bool has_another_basis : {false, true}) {
+    state = {};
+    const FilmKey key = ingest({"a", 1}).film.key;
+    const TitleId cut = ingest({"a", 2}, {.replace = true}).film.current.value;
+    if (has_another_basis) state.films.at(key).editions.at(cut).place_basis = cut;
+    roll_back(key, key);
+    const Film film = ingest({"a", 2}, {.replace = true, .id = "a", .relates_places = true}).film;
+    EXPECT_EQ(film.latest().is_from(2), has_another_basis);
+  }
+}
+
+TEST_F(Decisions, TheBasisOfPlacesOutlastsThePurgeOfItsEdition) {
+  const FilmKey key = ingest({"a", 1}).film.key;
+  const TitleId cut = ingest({"a", 2}, {.replace = true}).film.current.value;
+  state.films.at(key).editions.at(cut).place_basis = cut;
+  EXPECT_EQ(amend(key, [&](Film& film) { film.purge(cut); }).place_basis(), cut);
+}
+
+TEST_F(Decisions, WhatIsRememberedOfThemIsBounded) {
+  const FilmKey key = ingest({"a", 1}).film.key;
+  for (std::uint32_t round = 1; round <= Film::kMostDescribed; ++round) {
+    const Film remade =
+        ingest({"a", 1}, {.replace = true, .ladder = store::Ladder{{360, round}}}).film;
+    roll_back(key, key);
+    amend(key, [&](Film& film) { film.purge(remade.current.value); });
+    describe(key, closing_in(2000 + static_cast<int>(round)));
+  }
+  EXPECT_EQ(state.films.at(key).rollbacks.value.size(), Film::kMostRollbacks);
+  EXPECT_EQ(state.films.at(key).described.value.size(), Film::kMostDescribed);
+}
+
+TEST(Remake, HasTheChoicesThatWereStored) {
+  const Choices choices{
+      Scan::kProgressive, {{{3, 4}, "eng"}, {{1}, ""}}, Gaps::kHide, VideoCodec::kHevc};
+  const Limits limits = limits_for({}, options_of(choices, 2), nullptr, 1);
+  EXPECT_EQ(limits.choices, choices);
+  EXPECT_EQ(limits.longest_block, 2);
+}
+
+TEST(Remake, ClosesTheFilmToNoPlayerUnlessItIsAskedTo) {
+  store::Edition old{.master = 1};
+  const Limits limits{.stream_kbps = 6000};
+  EXPECT_EQ(limits_for(limits, {}, &old, 1).choices.codec, VideoCodec::kH264);
+  EXPECT_EQ(limits_for(limits, {.codec = VideoCodec::kHevc}, &old, 1).choices.codec,
+            VideoCodec::kHevc);
+  old.asset.video.codec = VideoCodec::kHevc;
+  EXPECT_EQ(limits_for(limits, {}, &old, 1).choices.codec, std::nullopt);
+}
+
+TEST(Remake, IsRefusedIfItLosesSoundThatTheFourthReleaseWasToldOf) {
+  const store::Edition old{.audio_tracks = {"eng"}, .master = 1, .ingest_revision = 2};
+  store::Edition remade{.audio_tracks = {"und", "und"}, .master = 1};
+  EXPECT_THROW(require_same_sound(old, remade), Error);
+  remade.provenance = store::Provenance{.options = {.sound = {"1,2", "3,4"}}};
+  EXPECT_NO_THROW(require_same_sound(old, remade));
+}
+
+}  // namespace
+}  // namespace kvod::ingest

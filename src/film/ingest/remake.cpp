@@ -1,0 +1,163 @@
+#include "film/ingest/remake.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace kvod::ingest {
+namespace {
+
+using store::Edition;
+using store::MasterOptions;
+
+MasterOptions overlaid(MasterOptions options, const MasterOptions& given) {
+  if (given.scan) options.scan = given.scan;
+  if (given.gaps) options.gaps = given.gaps;
+  if (!given.sound.empty()) options.sound = given.sound;
+  if (given.codec) options.codec = given.codec;
+  if (given.longest_group) options.longest_group = given.longest_group;
+  return options;
+}
+
+// Most options describe one master. Only the choice of H.264 is about the film's viewers.
+MasterOptions options_for_another(store::MasterHash master, const store::Film& film,
+                                  const MasterOptions& present) {
+  MasterOptions options;
+  store::Version newest = 0;
+  for (const auto& [id, edition] : film.editions) {
+    if (!edition.is_from(master) || !edition.provenance || edition.replaced_at < newest) continue;
+    options = edition.provenance->options;
+    newest = edition.replaced_at;
+  }
+  if (present.codec == VideoCodec::kH264) options.codec = present.codec;
+  return options;
+}
+
+enum class Under : std::uint8_t { kAnyKeys, kTheseKeys };
+
+// Whether the operator has rolled back an edition such as the plan would make. Once that edition is
+// purged, `titles unretire` cannot take the rollback back, so --id does.
+bool was_rejected(const EditionPlan& plan, const EditionOrder& order, const store::Film& film,
+                  Under under) {
+  const std::uint64_t checksum =
+      store::checksum_of_order(order.master, plan.ladder, plan.provenance.options);
+  const auto is_alike = [&](const store::EditionTrace& trace) {
+    return trace.order == checksum &&
+           (under == Under::kAnyKeys || trace.keys == plan.provenance.keys);
+  };
+  bool is_kept = false;
+  for (const auto& [id, edition] : film.editions) {
+    if (id == film.current.value || !edition.rolled_back || !edition.is_from(order.master))
+      continue;
+    // An edition of 4.0.0 may have been made with any options.
+    if (!edition.provenance && edition.ladder() == plan.ladder && under == Under::kAnyKeys) {
+      return true;
+    }
+    is_kept |= is_alike(edition.trace());
+  }
+  return std::ranges::any_of(film.rollbacks.value, is_alike) && (is_kept || !order.has_id_option);
+}
+
+bool has_rolled_back_remake(const store::Film& film, store::MasterHash master) {
+  return std::ranges::any_of(film.editions, [&](const auto& each) {
+    return each.first != film.current.value && each.second.rolled_back &&
+           each.second.is_from(master);
+  });
+}
+
+bool plays_everywhere(const store::Asset& asset, const Limits& limits) {
+  return VideoSupport{}.lacks_for(asset.video).empty() &&
+         asset.rate_kbps <= std::ceil(limits.stream_kbps);
+}
+
+}  // namespace
+
+EditionPlan plan_edition(const EditionOrder& order, const store::Film& film,
+                         const store::Provenance& of_latest) {
+  const store::Provenance& now = order.provenance;
+  if (film.editions.empty()) {
+    return {.ladder = order.ladder.value_or(store::Ladder()), .provenance = now};
+  }
+  const Edition& latest = film.latest();
+  EditionPlan plan{.ladder = order.ladder.value_or(latest.ladder()), .provenance = now};
+  MasterOptions& options = plan.provenance.options;
+  if (!latest.is_from(order.master)) {
+    options = overlaid(options_for_another(order.master, film, of_latest.options), now.options);
+    return plan;
+  }
+
+  const auto note_rollback = [&](std::string_view what) {
+    plan.notes.push_back(fmt::format(
+        "it keeps the {} that it has, since the edition with others was rolled back: `kvod titles "
+        R"(unretire` that or, once it is purged, give --id "{}" --replace)",
+        what, film.identity.value.id));
+  };
+  options = overlaid(of_latest.options, now.options);
+  if (store::checksum_of_order(order.master, plan.ladder, options) != latest.trace().order) {
+    const std::string_view what = plan.ladder != latest.ladder() ? "renditions" : "options";
+    if (!was_rejected(plan, order, film, Under::kAnyKeys)) {
+      plan.is_due = order.replace;
+      if (plan.is_due) return plan;
+      plan.notes.push_back(fmt::format(
+          "it keeps the {} that it has: --replace makes those that were asked for", what));
+      return plan;
+    }
+    note_rollback(what);
+    plan.ladder = latest.ladder();
+    options = of_latest.options;
+  }
+  if (!order.replace) return plan;
+
+  // Whoever held a cluster key that has since been changed could read the asset's own.
+  if (of_latest.keys != now.keys) {
+    plan.is_due = !was_rejected(plan, order, film, Under::kTheseKeys);
+    if (!plan.is_due) note_rollback("keys");
+  } else if (latest.ingest_revision < kIngestRevision || of_latest.most_kbps > now.most_kbps) {
+    plan.is_due = plan.notes.empty() && !has_rolled_back_remake(film, order.master) &&
+                  !was_rejected(plan, order, film, Under::kAnyKeys);
+  }
+  return plan;
+}
+
+MasterOptions options_of(const Choices& choices, std::optional<Seconds> longest_group) {
+  const auto& [scan, sound, gaps, codec] = choices;  // so that a new choice cannot be left out
+  MasterOptions options{.codec = codec, .longest_group = longest_group};
+  if (scan) options.scan = raw(*scan);
+  if (gaps != Gaps::kRefuse) options.gaps = raw(gaps);
+  for (const auto& [channels, language] : sound) {
+    options.sound.push_back(
+        fmt::format("{}{}{}", fmt::join(channels, ","), language.empty() ? "" : ":", language));
+  }
+  return options;
+}
+
+Limits limits_for(Limits limits, const MasterOptions& options, const Edition* old,
+                  store::MasterHash master) {
+  Choices choices{.codec = options.codec};
+  if (options.scan) choices.scan = static_cast<Scan>(*options.scan);
+  if (options.gaps) choices.gaps = static_cast<Gaps>(*options.gaps);
+  std::ranges::transform(options.sound, std::back_inserter(choices.sound), Choices::Sound::parse);
+  if (old != nullptr) {
+    const bool is_remake = old->is_from(master);
+    limits.forerunner = {old->timeline.cadence(), is_remake};
+    // A remake closes the film to no player, unless --codec asks for that.
+    if (is_remake && !choices.codec && plays_everywhere(old->asset, limits)) {
+      choices.codec = VideoCodec::kH264;
+    }
+  }
+  limits.choices = std::move(choices);
+  limits.longest_block = options.longest_group.value_or(kLongestUsualBlock);
+  return limits;
+}
+
+void require_same_sound(const Edition& old, const Edition& remade) {
+  constexpr std::uint32_t kFirstRevisionWithOptions = 2;
+  if (old.provenance || old.ingest_revision < kFirstRevisionWithOptions) return;
+  if (!old.is_from(remade.master) || old.audio_tracks == remade.audio_tracks) return;
+  if (remade.provenance && !remade.provenance->options.sound.empty()) return;
+  throw Error("its sound tracks were [{}], and would now be [{}]: give --sound for each track",
+              fmt::join(old.audio_tracks, ", "), fmt::join(remade.audio_tracks, ", "));
+}
+
+}  // namespace kvod::ingest

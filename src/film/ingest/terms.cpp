@@ -1,0 +1,121 @@
+#include "film/ingest/terms.h"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/core/error.h"
+
+namespace kvod::ingest {
+namespace {
+
+using store::Demand;
+
+Demand demand_of(const GuideEntry& guide) {
+  const std::string field = guide.sidecar() ? guide.sidecar()->protection : "";
+  if (field.empty()) return Demand::kNone;
+  return field == "Encryption" ? Demand::kEncryption : Demand::kOutputProtection;
+}
+
+// 0 if there is no --protect.
+std::uint64_t checksum_of_option(const ProtectionOrder& order) {
+  if (order.kind == ProtectionOrder::Kind::kWithAnyKeys) return store::Answered::kAnyKeys;
+  if (order.kind != ProtectionOrder::Kind::kWithTheseKeys) return 0;
+  std::uint64_t checksum = 0;
+  for (const ContentKey& key : order.protection.keys) {
+    checksum = XXH3_64bits_withSeed(key.id.data(), key.id.size(), checksum);
+  }
+  return checksum;
+}
+
+// 4.0.0 stored no answer, but noted a package only once it had one. The exception was a package of
+// an earlier release with no checksum, which it let pass unasked.
+bool was_answered_in_fourth_release(const Metadata& package, const store::Film& film) {
+  const bool may_have_passed = film.delivered.value.recorded_since > 0 &&
+                               package.movie_md5.empty() && film.protection.version == 0;
+  return !film.answered.value.demand && film.seen.contains(package.package) && !may_have_passed;
+}
+
+// A sidecar only ever adds protection, so nothing here takes it away or changes a film's keys.
+void answer_calls_for_protection(const GuideEntry& guide, const ProtectionOrder& order,
+                                 Occasion occasion, store::Film& film,
+                                 std::vector<std::string>& notes) {
+  using enum ProtectionOrder::Kind;
+  store::Answered answered = film.answered.value;
+  const Demand demand = demand_of(guide);
+  const bool is_outdated = occasion == Occasion::kKnownMaster && guide.is_outdated_for(film);
+  bool package_calls = false;
+  if (!is_outdated && demand > answered.demand.value_or(Demand::kNone)) {
+    package_calls = !was_answered_in_fourth_release(*guide.sidecar(), film);
+    answered.demand = demand;
+  }
+  if (package_calls) require_no_output_protection(guide, order);
+  const std::uint64_t option = checksum_of_option(order);
+  const bool option_calls =
+      option != 0 && (option != answered.protect_option || occasion != Occasion::kKnownMaster);
+  if (option != 0) answered.protect_option = option;
+  if (answered != film.answered.value) film.answered.set(answered);
+
+  if (const std::optional<Protection>& present = film.protection.value) {
+    if (order.kind == kWithTheseKeys && *present != order.protection) {
+      throw Error(R"("{}" has other keys: `kvod titles protect` changes them)", film.name.value);
+    }
+    if (order.kind == kClear) notes.emplace_back("it stays protected: see `kvod titles unprotect`");
+    if (order.kind == kWithAnyKeys && present->scheme != order.protection.scheme) {
+      notes.emplace_back("it keeps its scheme: see `kvod titles protect`");
+    }
+  } else if (option_calls) {
+    film.protection.set(order.protection);
+  } else if (package_calls && order.kind != kClear) {
+    film.protection.set(order.protection);
+    notes.emplace_back("it is now protected, as its package asks: see `kvod titles protect`");
+  } else if (option != 0) {
+    notes.emplace_back("it was unprotected by hand, and stays clear: see `kvod titles protect`");
+  } else if (demand != Demand::kNone) {
+    notes.push_back(fmt::format(
+        "it stays clear, {} asks for {}: see `kvod titles protect`",
+        is_outdated ? "since only an outdated package" : "as was decided, though its package",
+        guide.sidecar()->protection));
+  }
+}
+
+}  // namespace
+
+void require_no_output_protection(const GuideEntry& guide, const ProtectionOrder& order) {
+  if (order.kind != ProtectionOrder::Kind::kIfItsPackageAsks) return;
+  if (demand_of(guide) != Demand::kOutputProtection) return;
+  throw Error(
+      "its package asks for {}, which kvod cannot give: --protect publishes it encrypted, and "
+      "--clear unprotected",
+      guide.sidecar()->protection);
+}
+
+std::vector<std::string> apply_terms(const GuideEntry& guide, const ProtectionOrder& order,
+                                     Occasion occasion, store::Film& film) {
+  const LicenceWindow window = film.window.value;
+  const std::vector<std::string> labels = film.labels();
+  std::vector<std::string> notes;
+  answer_calls_for_protection(guide, order, occasion, film, notes);
+  if (occasion == Occasion::kDescription) {
+    guide.describe(film);
+  } else {
+    std::ranges::move(guide.deliver(film), std::back_inserter(notes));
+  }
+  if (film.editions.empty()) return notes;  // a new film had no terms to compare
+
+  if (!is_within(film.window.value, window)) notes.emplace_back("its licence window is now wider");
+  std::vector<std::string> added;
+  std::ranges::set_difference(film.labels(), labels, std::back_inserter(added));
+  if (!added.empty()) notes.push_back(fmt::format("it has new labels: {}", fmt::join(added, ", ")));
+  return notes;
+}
+
+// The operator's word also answers a package that an earlier release took without reading its call.
+void set_protection(store::Film& film, const std::optional<Protection>& protection) {
+  film.protection.set(protection);
+  if (film.delivered.value.record == store::Delivered::Record::kWhole) return;
+  film.answered.set({Demand::kOutputProtection, film.answered.value.protect_option});
+}
+
+}  // namespace kvod::ingest
