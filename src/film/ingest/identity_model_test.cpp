@@ -222,7 +222,9 @@ class Headend {
     const store::Edition edition = any_edition(work);
     catalog_.amend(work.key, [](store::Film& film) { film.retired.set(true); });
     catalog_.amend(work.key, [&](store::Film& film) { film.unretire(edition.asset.id); });
-    work.master = edition.master;
+    for (const Command& each : work.deliveries) {
+      if (edition.is_from(each.file.master)) work.master = each.file.master;
+    }
     work.retired = false;
   }
 
