@@ -48,8 +48,9 @@ bool was_rejected(const EditionPlan& plan, const EditionOrder& order, const stor
   };
   bool is_kept = false;
   for (const auto& [id, edition] : film.editions) {
-    if (id == film.current.value || !edition.rolled_back || !edition.is_from(order.master))
+    if (id == film.current.value || !edition.rolled_back || !edition.is_from(order.master)) {
       continue;
+    }
     // An edition of 4.0.0 may have been made with any options.
     if (!edition.provenance && edition.ladder() == plan.ladder && under == Under::kAnyKeys) {
       return true;

@@ -276,6 +276,31 @@ Title unretire(const cluster::Cluster& cluster, store::Catalog& catalog,
   return title;
 }
 
+const CLI::Option* add_keep_places(CLI::App& command) {
+  return command.add_option("--places", "Leave viewers' places at their times, in another length")
+      ->check(CLI::IsMember({"keep"}));
+}
+
+std::shared_ptr<ingest::Batch::Options> add_answers_to_a_package(CLI::App& command) {
+  auto answer = std::make_shared<ingest::Batch::Options>();
+  command.add_flag("--clear", answer->clear, "Leave unprotected what asks for protection");
+  command.add_flag("--protect", answer->protect, "Give it to apps only encrypted")
+      ->excludes("--clear");
+  return answer;
+}
+
+// Shows the titles that were changed, or else all.
+void show_titles(const cluster::Cluster& cluster, store::Catalog& catalog,
+                 const std::optional<std::vector<Title>>& changed, bool are_purged, bool as_json) {
+  const Directory directory =
+      !changed ? catalog.read()
+               : directory_of(are_purged ? std::vector<Title>() : *changed, catalog);
+  const std::vector<Title> listed = changed ? *changed : list_by_name(directory);
+  const CopyReports reports(cluster, catalog, directory);
+  as_json ? print_titles_json(listed, reports, cluster.budgets.bitrate_kbps)
+          : print_table(listed, reports);
+}
+
 }  // namespace
 
 void add_titles(CLI::App& app) {
@@ -289,9 +314,7 @@ void add_titles(CLI::App& app) {
   const CLI::Option* name = retire->add_option("name", "The title's name")->required();
   CLI::App* back = command.add_subcommand("unretire", "Put a retired title back on view");
   const CLI::Option* retired = back->add_option("name", "The title's name or id")->required();
-  const CLI::Option* keep_places =
-      back->add_option("--places", "Leave viewers' places at their times, in another length")
-          ->check(CLI::IsMember({"keep"}));
+  const CLI::Option* keep_places = add_keep_places(*back);
   CLI::App* rename = command.add_subcommand("rename", "Give a title another name");
   const CLI::Option* old_name = rename->add_option("name", "The title's name")->required();
   const CLI::Option* new_name = rename->add_option("new-name", "Its new one")->required();
@@ -305,10 +328,7 @@ void add_titles(CLI::App& app) {
   const CLI::Option* described = guide->add_option("name", "The title's name")->required();
   const CLI::Option* sidecar =
       guide->add_option("sidecar", "A TOML file, or an ADI package's XML")->required();
-  const auto answer = std::make_shared<ingest::Batch::Options>();
-  guide->add_flag("--clear", answer->clear, "Leave unprotected what asks for protection");
-  guide->add_flag("--protect", answer->protect, "Give it to apps only encrypted")
-      ->excludes("--clear");
+  const auto answer = add_answers_to_a_package(*guide);
   CLI::App* protect = command.add_subcommand("protect", "Give a title new content keys");
   const CLI::Option* to_protect = protect->add_option("name", "The title's name")->required();
   const auto keys = std::make_shared<ingest::KeyOrder>();
@@ -356,12 +376,7 @@ void add_titles(CLI::App& app) {
       changed = std::move(done.erased);
       refusals = std::move(done.refusals);
     }
-    const Directory directory =
-        !changed ? catalog.read() : directory_of(*purge ? std::vector<Title>() : *changed, catalog);
-    const std::vector<Title> listed = changed ? *changed : list_by_name(directory);
-    const CopyReports reports(cluster, catalog, directory);
-    *json ? print_titles_json(listed, reports, cluster.budgets.bitrate_kbps)
-          : print_table(listed, reports);
+    show_titles(cluster, catalog, changed, purge->parsed(), json->count() > 0);
     for (const std::string& refusal : refusals) fmt::print(stderr, "kvod: {}\n", refusal);
     if (!refusals.empty()) throw CLI::RuntimeError(1);
   });
