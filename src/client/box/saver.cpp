@@ -107,6 +107,12 @@ void Saver::add(Time now, std::optional<Reached> reached, SaveKind kind) {
   if (reached) observer_.saving(now, save.id, reached->place.resume_frame(), kind);
 }
 
+bool Saver::has_chosen_place_waiting() const {
+  return std::ranges::any_of(saves_, [](const Pending& save) {
+    return save.kind == SaveKind::kPosition && save.id != 0 && !save.reached.unattended;
+  });
+}
+
 bool Saver::is_spoken_for(const Pending& save) const {
   return std::any_of(saves_.rbegin(), saves_.rend(),
                      [&](const Pending& later) { return later.speaks_for(save); });
@@ -147,9 +153,8 @@ bool Saver::receive(Time now, const wire::Recalled& answer) {
 
 // What a refused save spoke for is sent again.
 void Saver::settle(Time now, Pending answered, std::string_view why_not) {
-  const Time at = answered.reached.at;
   if (why_not.empty() && answered.id != 0 && answered.kind == SaveKind::kPosition) {
-    stored_place_ = {at, date_of(at)};
+    clock_.pin(answered.reached.at);
   }
   std::erase_if(saves_, [&](const Pending& save) {
     const bool covered =
@@ -162,11 +167,6 @@ void Saver::settle(Time now, Pending answered, std::string_view why_not) {
 void Saver::tell(Time now, const Pending& save, std::string_view why_not) {
   if (save.id == 0) return;
   why_not.empty() ? observer_.saved(now, save.id) : observer_.not_saved(now, save.id, why_not);
-}
-
-std::int64_t Saver::date_of(Time at) const {
-  if (stored_place_ && stored_place_->at == at) return stored_place_->date_ms;
-  return clock_.date_of(at);
 }
 
 // An outage of the store is not made worse by repeats: they thin out as it goes on.
@@ -229,8 +229,8 @@ void Saver::send(Time now, const Pending& save, Address node) {
   body.set_finished(place.finished);
   body.set_evidence(static_cast<std::uint32_t>(place.evidence));
   body.set_unattended(unattended);
-  body.set_date_ms(date_of(at));
-  body.set_touched_ms(date_of(touched));
+  body.set_date_ms(clock_.date_of_act(at));
+  body.set_touched_ms(clock_.date_of_act(touched));
   // The first try allows nothing for the way, so a line that is quick again corrects the clock.
   const bool slow = now - save.attempts.began >= kSlowLineAfter;
   body.set_sent_ms(slow ? clock_.date_of_arrival(now) : clock_.date_of(now));

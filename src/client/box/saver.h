@@ -48,6 +48,7 @@ class Saver {
   const StoreClock& clock() const { return clock_; }
   std::uint64_t last_id() const { return ids_; }
   bool idle() const { return saves_.empty(); }
+  bool has_chosen_place_waiting() const;
   std::uint64_t fenced() const { return fenced_; }
 
  private:
@@ -71,16 +72,11 @@ class Saver {
     bool own_place;
     Attempts attempts;
   };
-  struct Dated {
-    Time at;
-    std::int64_t date_ms;
-  };
 
   void add(Time now, std::optional<Reached> reached, SaveKind kind);
   void settle(Time now, Pending answered, std::string_view why_not);
   void tell(Time now, const Pending& save, std::string_view why_not);
   bool is_spoken_for(const Pending& save) const;
-  std::int64_t date_of(Time at) const;
   Address attempt(Time now, Attempts& attempts, Duration longest_wait, Address first,
                   std::span<const Node> nodes);
   void send(Time now, const Pending& save, Address node);
@@ -93,8 +89,6 @@ class Saver {
 
   std::string ticket_;
   StoreClock clock_;
-  // The last place that was stored keeps its date, however the box's clock has drifted since.
-  std::optional<Dated> stored_place_;
   Random random_;
   Address own_node_;
   Duration answer_time_{};  // of the last save

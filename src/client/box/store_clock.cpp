@@ -10,6 +10,7 @@ constexpr Duration kShortestSleep = 100ms;  // less may be only a delay in readi
 constexpr Duration kLongestWayBack = 1250ms;
 constexpr Duration kSlowWayThere = 1s;  // a node takes a quicker save with no allowance
 constexpr Duration kLongestRoundTrip = 15s;
+constexpr int kWorstDrift = 10;  // no box's clock gains one part in so many
 
 }  // namespace
 
@@ -36,6 +37,11 @@ void StoreClock::correct(Time now, Time sent, std::int64_t date_ms) {
   told_ms_ = possible_date(date_ms) + way_back / 1ms;
   const Duration way_there = round_trip - way_back;
   slow_way_there_ = way_there > kSlowWayThere ? way_there : Duration();
+  if (!pinned_) return;
+  // What neither drift nor the line explains is a step back of the store's clock. The old date
+  // would then outrank the acts of other screens since.
+  const Duration explained = (age(now) - age(pinned_->at)) / kWorstDrift + 2 * kLongestWayBack;
+  if (pinned_->date_ms > date_of(pinned_->at) + explained / 1ms) pinned_.reset();
 }
 
 Duration StoreClock::age(Time at) const {
@@ -48,6 +54,10 @@ Duration StoreClock::age(Time at) const {
 
 std::int64_t StoreClock::date_of(Time at) const {
   return told_ms_ + (age(at) - age(told_at_)) / 1ms;
+}
+
+std::int64_t StoreClock::date_of_act(Time at) const {
+  return pinned_ && pinned_->at == at ? pinned_->date_ms : date_of(at);
 }
 
 std::int64_t StoreClock::date_of_arrival(Time now) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "base/core/time.h"
@@ -26,6 +27,9 @@ class StoreClock {
 
   Duration age(Time at) const;  // with its sleeps
   std::int64_t date_of(Time at) const;
+  // The store holds a place of this moment. Its date then stands, however the box's clock drifts.
+  void pin(Time at) { pinned_ = {at, date_of_act(at)}; }
+  std::int64_t date_of_act(Time at) const;
   // When a message that is sent now should reach a node.
   std::int64_t date_of_arrival(Time now) const;
 
@@ -33,6 +37,10 @@ class StoreClock {
   struct Sleep {
     Time woke;
     Duration length;
+  };
+  struct Dated {
+    Time at;
+    std::int64_t date_ms;
   };
 
   std::function<Duration()> time_asleep_;
@@ -42,6 +50,7 @@ class StoreClock {
   Time told_at_;
   std::int64_t told_ms_;
   Duration slow_way_there_{};
+  std::optional<Dated> pinned_;
 };
 
 }  // namespace kvod::box

@@ -86,6 +86,7 @@ void Places::redate_those_after(Date impossible, Date instead) {
   for (SavedPlace& saved : slots_) {
     if (saved.reached > impossible) saved.reached = instead;
     if (saved.touched > impossible) saved.touched = {};
+    if (saved.opened > impossible) saved.opened = {};
   }
 }
 
@@ -95,6 +96,22 @@ void Places::reopen(std::uint8_t screen, Date open_since) {
       saved.parting = Parting::kNone;
     }
   }
+}
+
+void Places::close(std::uint8_t screen, Date began_until) {
+  for (SavedPlace& saved : slots_) {
+    if (saved.screen == screen && saved.began <= began_until) {
+      saved.parting = std::max(saved.parting, Parting::kClosed);
+    }
+  }
+}
+
+void Places::expire(Date saved_before, Date now) {
+  for (SavedPlace& place : slots_) {
+    if (place.saved == Date{}) place.saved = now;
+  }
+  const auto is_old = [=](const SavedPlace& place) { return place.saved < saved_before; };
+  if (std::ranges::all_of(slots_, is_old)) slots_.clear();
 }
 
 const SavedPlace* Places::own(std::uint8_t screen) const {
@@ -108,8 +125,18 @@ const SavedPlace* Places::last_fact(std::uint8_t screen) const {
   });
 }
 
+const SavedPlace* Places::opened_and_left_after(const SavedPlace* place) const {
+  const auto was_opened_before = [](const SavedPlace& one, const SavedPlace& other) {
+    return one.opened < other.opened;
+  };
+  return last_of(slots_, was_opened_before, [&](const SavedPlace& saved) {
+    return place != nullptr && saved.opened > place->reached && &saved == last_fact(saved.screen);
+  });
+}
+
 const SavedPlace* Places::reached_last(std::uint8_t screen) const {
   const SavedPlace* last = last_reached(slots_, own(screen));
+  if (const SavedPlace* left = opened_and_left_after(last)) return left;
   if (last == nullptr || !counts_for_household(*last)) return last;
   const SavedPlace* left = last_fact(last->screen);
   return left->parting == Parting::kViewerLeft ? left : last;
@@ -135,6 +162,7 @@ std::vector<const SavedPlace*> Places::choices() const {
 
 const SavedPlace* Places::summary() const {
   const SavedPlace* last = last_reached(slots_, nullptr);
+  if (const SavedPlace* left = opened_and_left_after(last)) return left;
   return last == nullptr || last->place.is_estimate() ? last : last_fact(last->screen);
 }
 

@@ -29,6 +29,7 @@ struct SavedPlace {
   Date reached{};  // by the picture
   Date touched{};  // the session's opening, or its viewer's last key
   Date saved{};    // 1970 for a place of the first release, which kept no dates
+  Date opened{};  // when the viewer chose the film; kept only where they left after unattended play
 
   // The same scene in an edition that is cut differently, or the nearest that the edition has.
   Place in(const Title& edition) const;
@@ -54,6 +55,11 @@ class Places {
   void redate_those_after(Date impossible, Date instead);
   // The screen has had an open session since then, so a later close was that of an older session.
   void reopen(std::uint8_t screen, Date open_since);
+  // The screen's sessions that began until then are over, though the last may have saved no place.
+  void close(std::uint8_t screen, Date began_until);
+  // All go together, since one that was left would take the rank of one that had gone. A place
+  // with no date counts as saved `now`.
+  void expire(Date saved_before, Date now);
   template <typename Predicate>
   void erase_if(Predicate goes) {
     std::erase_if(slots_, goes);
@@ -63,7 +69,8 @@ class Places {
   const SavedPlace* own(std::uint8_t screen) const;
   // Where a new opening on a screen goes: to the place that was reached last, of its own and the
   // attended facts of other screens. With none of those, any other is better than starting over.
-  // Where a viewer left after unattended play takes the rank of that screen's last attended fact.
+  // Where a viewer left after unattended play takes the rank of their last act on that screen:
+  // its last attended fact, or the opening.
   const SavedPlace* reached_last(std::uint8_t screen) const;
   // The same, but a box that has rebooted goes on from its own place.
   const SavedPlace* for_opening(std::uint8_t screen, Date now) const;
@@ -81,6 +88,7 @@ class Places {
 
  private:
   const SavedPlace* last_fact(std::uint8_t screen) const;
+  const SavedPlace* opened_and_left_after(const SavedPlace* place) const;
 
   std::vector<SavedPlace> slots_;  // sorted by slot
 };

@@ -62,6 +62,32 @@ TEST_F(PlaceRules, AnEstimateServesOnlyItsOwnScreenAndLeavesTheFactToChoose) {
   EXPECT_EQ(record.places.choices().back()->place, Place{2253});
 }
 
+TEST_F(PlaceRules, ExpiryNeverBringsBackAPlaceThatWasOvertaken) {
+  Player paused(kTv, kFriday);
+  store(paused.reaches(1005, kFriday + 1min));
+  Player phone(kPhone, kFriday + 2min);
+  phone.finished = phone.closing = true;
+  store(phone.reaches(2999, kFriday + 3min));
+  paused.closing = true;
+  record.save(paused.reaches(1005, kFriday + 1min), kFriday + 1h);
+
+  record.places.expire(kFriday + 30min, kFriday + 2h);
+  EXPECT_EQ(opens_at(kTv), 0);
+  record.places.expire(kFriday + 90min, kFriday + 3h);
+  EXPECT_TRUE(record.places.empty());
+}
+
+TEST_F(PlaceRules, ATabThatReconnectedByItselfAndIsClosedYieldsToAScreenThatPlayedBefore) {
+  Player box(kTv, kFriday + 1min);
+  store(box.reaches(5000, kFriday + 2min));
+  Player tab(kPhone, kFriday + 3min);
+  tab.unattended = tab.closing = tab.viewer_left = true;
+  Save closed = tab.reaches(700, kFriday + 4min);
+  closed.grant = {tab.session, kFriday, kFriday + 12h, tab.began, SessionEnd::kQuit};
+  store(closed);
+  EXPECT_EQ(opens_at(kUnusedScreen), 5000);
+}
+
 TEST_F(PlaceRules, AnEstimateIsBetterThanStartingOver) {
   Player safari(kPhone, kFriday);
   safari.evidence = Evidence::kFetched;
@@ -172,10 +198,19 @@ class Evening {
       chosen = last([&](const Save& save) {
         return save.screen == screen || (is_fact(save) && !save.unattended);
       });
+      const auto last_fact = [&](int of) {
+        return last([&](const Save& save) { return save.screen == of && is_fact(save); });
+      };
+      Date last_act = chosen == nullptr ? Date::max() : chosen->save.date;
       if (chosen != nullptr && is_fact(chosen->save)) {
-        const Arrived* latest = last(
-            [&](const Save& save) { return save.screen == chosen->save.screen && is_fact(save); });
+        const Arrived* latest = last_fact(chosen->save.screen);
         if (latest->save.viewer_left) chosen = latest;
+      }
+      for (const Player& player : players_) {
+        const Arrived* left = last_fact(player.screen);
+        if (left == nullptr || !left->save.viewer_left || left->save.began <= last_act) continue;
+        last_act = left->save.began;
+        chosen = left;
       }
     }
     if (chosen == nullptr) chosen = last(is_fact);

@@ -62,16 +62,19 @@ SaveOutcome edit_bookmark(ViewingRecord& record, const Save& save, Date now) {
 SaveOutcome save_place(Places& places, const Save& save, Date now) {
   places.redate_those_after(now + kFuture, save.date - 1ms);
   const Parting close = save.viewer_left ? Parting::kViewerLeft : Parting::kClosed;
-  places.merge({.place = {save.frame, save.finished, save.evidence},
-                .screen = save.screen,
-                .unattended = save.unattended,
-                .parting = save.closing ? close : Parting::kNone,
-                .session = save.session,
-                .began = save.began,
-                .sequence = save.sequence,
-                .reached = save.date,
-                .touched = save.touched,
-                .saved = now});
+  const bool needs_rank = save.closing && save.viewer_left && save.unattended;
+  places.merge(
+      {.place = {save.frame, save.finished, save.evidence},
+       .screen = save.screen,
+       .unattended = save.unattended,
+       .parting = save.closing ? close : Parting::kNone,
+       .session = save.session,
+       .began = save.began,
+       .sequence = save.sequence,
+       .reached = save.date,
+       .touched = save.touched,
+       .saved = now,
+       .opened = needs_rank && save.grant ? std::min(save.grant->opened, save.date) : Date{}});
   if (!is_of(*places.own(save.screen), save)) return SaveOutcome::kSuperseded;
   return is_of(*places.reached_last(save.screen), save) ? SaveOutcome::kCommitted
                                                         : SaveOutcome::kOvertaken;
@@ -82,7 +85,8 @@ SaveOutcome save_place(Places& places, const Save& save, Date now) {
 Places ViewingRecord::current_places() const {
   Places current = places;
   for (const auto& [screen, grant] : grants) {
-    if (grant.is_open()) current.reopen(screen, grant.session_began);
+    grant.is_open() ? current.reopen(screen, grant.session_began)
+                    : current.close(screen, grant.session_began);
   }
   return current;
 }

@@ -39,6 +39,7 @@ void write_place(const SavedPlace& saved, const StoredGrant& grant, Stored::Plac
   out.set_unattended(saved.unattended);
   out.set_parting(raw(saved.parting));
   out.set_reached(ms_since(saved.began, saved.reached));
+  out.set_opened(ms_since({}, saved.opened));
   out.set_touched(ms_since(saved.began, saved.touched));
   out.set_saved(ms_since(saved.began, saved.saved));
 }
@@ -57,7 +58,8 @@ SavedPlace read_place(const Stored::Place& in, const ViewingRecord& record) {
           .sequence = in.sequence(),
           .reached = date_after(began, in.reached()),
           .touched = date_after(began, in.touched()),
-          .saved = date_after(began, in.saved())};
+          .saved = date_after(began, in.saved()),
+          .opened = date_after({}, in.opened())};
 }
 
 // Release 3.0.0 ranked its sessions by this date, so the household's place stays the one it was.

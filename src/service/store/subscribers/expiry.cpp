@@ -68,11 +68,7 @@ void tidy(Client& client, const Json& range, const Bundle::Decide& decide) {
 std::string expire_position(const std::string& value, Date saved_before, Date now) {
   const ViewingRecord before = decode_viewing(value);
   ViewingRecord record = before;
-  record.places = {};
-  for (SavedPlace place : before.places.all()) {
-    if (place.saved == Date{}) place.saved = now;
-    if (place.saved >= saved_before) record.places.merge(place);
-  }
+  record.places.expire(saved_before, now);
   if (record.bookmarks.empty() && record.last_used() < saved_before) return "";
   return record == before ? value : encode(record);
 }
