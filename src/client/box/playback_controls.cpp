@@ -122,8 +122,9 @@ void Playback::close(Time now, CloseReason reason) {
   if (stage_ == Stage::kOver) return;
   if (admitted()) {
     // The store takes this save for unattended, so it must not stand in for those that still wait.
-    if (reason == CloseReason::kDisplaced && saver_.has_chosen_place_waiting())
+    if (reason == CloseReason::kDisplaced && saver_.has_chosen_place_waiting()) {
       keeper_.left_alone();
+    }
     const Place picture{.frame = position(now),
                         .finished = reason == CloseReason::kEnd && !playout_.in_gap()};
     const std::optional<Reached> last = keeper_.choose(picture, playout_.reached_at(now));

@@ -1,1 +1,1 @@
-kvod_library(store USES kvod_core)
+kvod_library(store USES kvod_core PkgConfig::xxhash)
