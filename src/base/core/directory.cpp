@@ -32,8 +32,19 @@ void Directory::put(Title title) {
 }
 
 void Directory::erase(TitleId id) {
-  if (const Title* title = find(id)) unlist(*title);
-  titles_.erase(id);
+  constexpr std::size_t kMostErased = 1000;
+  const Title* title = find(id);
+  if (title == nullptr) return;
+  unlist(*title);
+  if (erased_.size() == kMostErased) erased_.pop_front();
+  erased_.push_back(std::move(titles_.extract(id).mapped()));
+  erased_.back().key = {};
+}
+
+const Title* Directory::find_even_if_erased(TitleId id) const {
+  if (const Title* title = find(id); title != nullptr || !purged.contains(id)) return title;
+  const auto erased = std::ranges::find(erased_, id, &Title::id);
+  return erased == erased_.end() ? nullptr : &*erased;
 }
 
 void Directory::unlist(const Title& title) {

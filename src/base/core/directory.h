@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -29,6 +30,8 @@ class Directory {
   void put(Title title);
   void erase(TitleId id);
   const Title* find(TitleId id) const;
+  // Also one of the last titles to be erased, whose viewers may have a place left to save.
+  const Title* find_even_if_erased(TitleId id) const;
   TitleId edition_of(TitleId asset) const;  // the asset itself, if it is not listed
   // Names are found in any Unicode normal form. A name or a film leads only to main assets.
   const Title* find(std::string_view name) const;                    // never a retired one
@@ -74,6 +77,7 @@ class Directory {
   std::vector<ServerId> best_of(TitleId id, std::vector<ServerId> some, std::size_t most) const;
 
   std::unordered_map<TitleId, Title> titles_;
+  std::deque<Title> erased_;  // oldest first
   std::multimap<FilmKey, TitleId> by_film_;
   std::map<std::string, TitleId, std::less<>> by_name_;
   std::multimap<std::string, TitleId> by_canonical_name_;  // the retired ones too

@@ -328,8 +328,9 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     }
   }
 
+  // A box answers the echoes of a node that it has left too, so an answer is no sign of life.
   void hear_echo(Time now, const auth::Caller& caller, const wire::Echo& echo) {
-    if (const Session* session = sessions_.table().visit(now, caller, echo.session())) {
+    if (const Session* session = sessions_.table().find(caller, echo.session())) {
       gauges_.panel().hear(now, session->viewer, echo);
     }
   }

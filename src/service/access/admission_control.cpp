@@ -92,12 +92,15 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
   }
   waiting_room_.let_in(screen);
   if (!known) return Accept{Standing::kNewcomer, Stage::kApplying, grant};
-  if (homecoming) return Accept{Standing::kHomecoming, Stage::kReturning, grant};
+  const bool rests_on_signature = barred && proven && held->was_given_to(want.session());
+  if (homecoming) {
+    return Accept{Standing::kHomecoming, Stage::kReturning, grant, rests_on_signature};
+  }
   // What the servers know of the session that this one takes over holds good, and the box must not
   // wait for them while they are down: it would go and be refused.
   const bool registered = proven || was_registered(caller.claim.screen_id(), title.id, live);
   return Accept{want.has_current() ? Standing::kAdmitted : Standing::kRebooted,
-                registered ? Stage::kAdmitted : Stage::kTakingOver, grant};
+                registered ? Stage::kAdmitted : Stage::kTakingOver, grant, rests_on_signature};
 }
 
 std::optional<Refusal> AdmissionControl::check_newcomer(Time now, const auth::Claim& claim,
@@ -172,8 +175,21 @@ void AdmissionControl::confirm_with_servers(Time now, ScreenId screen, const Que
 // The dearer search is made only where nothing but a grant could admit the screen.
 GrantLookup::Search AdmissionControl::search_for(Time now, const auth::Claim& claim,
                                                  const Title& title) const {
-  return {claim.screen_id(), title.film_key(),
+  return {claim.screen_id(), title.film_key(), title.id,
           check_newcomer(now, claim, title) ? Scope::kEveryFilm : Scope::kThisFilm};
+}
+
+void AdmissionControl::check_grant(Time now, const Session& session) {
+  const Title* title = directory_.find(session.title);
+  if (title == nullptr) return;
+  lookup_.ask(
+      now, search_for(now, session.caller.claim, *title),
+      [this, caller = session.caller, grant = session.grant](Time, Reply reply, const auto& found) {
+        const std::optional<Refusal> ended = found ? end_of(grant, *found) : std::nullopt;
+        if (ended || reply == Reply::kWhole) {
+          answers_.grant_checks.push_back({caller, grant.session, ended});
+        }
+      });
 }
 
 bool AdmissionControl::takes_over(Time now, const auth::Caller& caller, const Session* live) {

@@ -24,6 +24,7 @@ class AdmissionControl {
     sharing::Standing standing{};
     Stage stage{};
     auth::Grant grant;
+    bool rests_on_signature = false;  // so the grant must yet be checked
   };
   struct RepeatRefusal {
     Refusal refusal;
@@ -51,9 +52,15 @@ class AdmissionControl {
     Refusal refusal;
     bool recalled = false;  // the box has asked the store for its grant, in vain
   };
+  struct GrantCheck {
+    auth::Caller caller;
+    std::uint64_t session = 0;
+    std::optional<Refusal> ended;
+  };
   struct Answers {
     std::vector<Registration> registrations;
     std::vector<FinalRefusal> refusals;
+    std::vector<GrantCheck> grant_checks;
   };
 
   AdmissionControl(const Directory& directory, const Boxes& boxes, RegistryClient& registry,
@@ -72,6 +79,8 @@ class AdmissionControl {
   // The box may have rebooted, so the servers and the store are first asked for its grant. Unless
   // the refusal becomes final the box hears nothing, and its next Want is judged afresh.
   void refuse_if_new(Time now, const FinalRefusal& refusal);
+  // Asks whether the grant ended while its box was away. A silent store gives no answer.
+  void check_grant(Time now, const Session& session);
   Answers take_answers(Time now);
   // Why the token and the title would admit no newcomer now, whatever the room.
   std::optional<Refusal> check_newcomer(Time now, const auth::Claim& claim,
@@ -138,7 +147,7 @@ class AdmissionControl {
   RegistryClient& registry_;
   store::SessionStore& store_;
   transport::Counters& counters_;
-  GrantLookup lookup_{store_};
+  GrantLookup lookup_{store_, registry_};
   absl::flat_hash_map<ScreenId, Past> past_;
   absl::flat_hash_map<ScreenId, Query> queries_;
   absl::flat_hash_map<ScreenId, Refused> refused_;

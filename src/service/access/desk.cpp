@@ -184,7 +184,8 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
 }
 
 void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request, bool plays_here) {
-  const Title* title = find_title(request.title());
+  const Title* title = directory_.find_even_if_erased(TitleId{request.title()});
+  if (title == nullptr) ++counters_["title_unknown"];
   if (title == nullptr || !attends(now, caller)) return;
   const bool removes = request.bookmark() && request.removes();
   if (request.frame() < 0 || (request.frame() > title->timeline.extent.end && !removes)) {

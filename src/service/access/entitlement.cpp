@@ -7,6 +7,7 @@ namespace {
 
 // Long before its end, so that a box which is out of touch for a while still has time in hand.
 constexpr std::chrono::hours kExtendGrantBefore{1};
+constexpr std::chrono::seconds kCheckGrantEvery{4};  // while the store is silent
 
 }  // namespace
 
@@ -43,6 +44,10 @@ std::optional<Refusal> Entitlement::extend_grant(Time now, Session& session) {
 }
 
 std::optional<Refusal> Entitlement::review(Time now, Session& session, AccessId node) {
+  if (now >= session.check_grant_at) {
+    session.check_grant_at = now + kCheckGrantEvery;
+    admission_.check_grant(now, session);
+  }
   const store::SessionName& name = session.report.name;
   const auto refusal = refusal_of(now, session.caller, session.title, name, node, name.began);
   return refusal ? refusal : extend_grant(now, session);

@@ -33,7 +33,7 @@ void GrantLookup::ask(Time now, const Search& search, Done done) {
 }
 
 void GrantLookup::hear(Time now, std::uint64_t number, const store::Recalled& recalled) {
-  auto& [screen, film, scope, found] = open_.at(number).search;
+  auto& [screen, film, title, scope, found] = open_.at(number).search;
   const std::optional<store::StoredGrant>& stored = recalled.grant;
   if (stored && (!found || stored->session_began >= found->session_began)) found = stored;
   if (scope == Scope::kThisFilm || !found || !found->is_open()) return settle(now, number);
@@ -45,7 +45,7 @@ void GrantLookup::hear(Time now, std::uint64_t number, const store::Recalled& re
 
 void GrantLookup::hear(Time now, std::uint64_t number,
                        const std::vector<store::Position>& positions) {
-  auto& [screen, film, scope, found] = open_.at(number).search;
+  auto& [screen, film, title, scope, found] = open_.at(number).search;
   if (found && has_gone_on(screen.second, film, found->session_began, positions)) {
     found->end = store::SessionEnd::kDisplaced;
   }
@@ -54,7 +54,22 @@ void GrantLookup::hear(Time now, std::uint64_t number,
 
 void GrantLookup::settle(Time now, std::uint64_t number, Reply reply) {
   const Question question = std::move(open_.extract(number).mapped());
-  question.done(now, reply, question.search.found);
+  const Search& search = question.search;
+  const bool has_ended = search.found && !search.found->is_open();
+  if (search.scope == Scope::kThisFilm || has_ended) return question.done(now, reply, search.found);
+  // A store that is silent, or restored from a backup, may not know of a close that a server heard.
+  const auto heard = [question, reply](Time then, auto /*verdict*/,
+                                       const store::StoredGrant& word) {
+    std::optional<store::StoredGrant> found = question.search.found;
+    if (word.is_open() || (found && found->session_began > word.session_began)) {
+      return question.done(then, reply, found);
+    }
+    if (!found) found = word;
+    found->session_began = word.session_began;
+    found->end = word.end;
+    question.done(then, reply, found);
+  };
+  registry_.ask(now, search.screen, search.title, heard, RegistryClient::Quorum::kAllThatAreUp);
 }
 
 void GrantLookup::advance(Time now) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "service/access/registry_client.h"
 #include "service/store/session_store.h"
 
 namespace kvod::access {
@@ -18,6 +19,7 @@ class GrantLookup {
   struct Search {
     ScreenId screen;
     TitleId film{};
+    TitleId title{};
     Scope scope{};
     // A server's word, which stands unless the store knows of that session or a later one.
     std::optional<store::StoredGrant> found;
@@ -27,7 +29,8 @@ class GrantLookup {
   // Called once, later, with what has been found by then.
   using Done = std::function<void(Time, Reply, const std::optional<store::StoredGrant>&)>;
 
-  explicit GrantLookup(store::SessionStore& store) : store_(store) {}
+  GrantLookup(store::SessionStore& store, RegistryClient& registry)
+      : store_(store), registry_(registry) {}
 
   void ask(Time now, const Search& search, Done done);
   void advance(Time now);  // needs no deadline: a node wakes for each beacon
@@ -44,6 +47,7 @@ class GrantLookup {
   void settle(Time now, std::uint64_t number, Reply reply = Reply::kWhole);
 
   store::SessionStore& store_;
+  RegistryClient& registry_;
   std::map<std::uint64_t, Question> open_;  // by number, so the oldest is first
   std::uint64_t numbered_ = 0;
 };

@@ -91,6 +91,12 @@ bool is_in_force(const store::StoredGrant& grant, SubscriberId subscriber,
   return grant.is_open() && !check_term(grant.ends, subscriber, stop_list, date);
 }
 
+std::optional<Refusal> end_of(const auth::Grant& shown, const store::StoredGrant& latest) {
+  if (latest.session_began > shown.began) return displaced();
+  if (latest.session_began == shown.began && !latest.is_open()) return ended_by(latest.end);
+  return std::nullopt;
+}
+
 Refusal grant_expired() {
   return {wire::GRANT_ENDED,
           fmt::format("this viewing's {} hours are over", auth::Grant::kLasts.count())};

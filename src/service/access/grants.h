@@ -34,6 +34,9 @@ auth::Grant grant_for(const wire::Want& want, const auth::Grant* held, bool rene
 bool is_in_force(const store::StoredGrant& grant, SubscriberId subscriber,
                  const store::StopList& stop_list, store::Date date);
 
+// Why the session that holds `shown` must stop, if its screen's grant is now `latest`.
+std::optional<Refusal> end_of(const auth::Grant& shown, const store::StoredGrant& latest);
+
 Refusal grant_expired();
 store::StoredGrant to_stored(const auth::Grant& grant, store::SessionEnd end = {});
 store::SessionEnd end_for(wire::RefusalCode stopped_by);

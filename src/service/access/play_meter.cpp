@@ -16,7 +16,12 @@ void PlayMeter::feed(Time now, wire::Mode mode) {
 }
 
 Duration PlayMeter::sent(Time now) const {
-  return played(now) - std::min(elsewhere_, kMostElsewhere);
+  return std::min(played(now) - std::min(elsewhere_, kMostElsewhere), left_) - earlier_stays_;
+}
+
+void PlayMeter::begin_stay(Time now) {
+  elsewhere_ += played(now) - std::exchange(played_at_last_want_, played(now));
+  earlier_stays_ += sent(now);
 }
 
 Duration PlayMeter::played(Time now) const {

@@ -9,7 +9,7 @@
 namespace kvod::access {
 
 // What a node knows of one session at first hand: the film that it has sent, and whether the screen
-// plays. Film goes at the speed of play, so the first is the time for which the session was fed.
+// plays. The film sent is the time for which play was granted, but no more than has left the node.
 class PlayMeter {
  public:
   // A session that takes more film than this with no sign of play counts as playing. A paused
@@ -25,7 +25,11 @@ class PlayMeter {
   // The Want reached the node at `arrived`.
   void hear(Time now, store::Date arrived, const wire::Want& want);
 
-  Duration sent(Time now) const;
+  void count_film(Seconds film) { left_ += to_duration(film); }
+  // The box is back from another node, which has counted the time since its last Want here.
+  void begin_stay(Time now);
+
+  Duration sent(Time now) const;  // in this stay
   const std::optional<store::Play>& play() const { return play_; }
 
  private:
@@ -39,6 +43,8 @@ class PlayMeter {
   Duration fed_at_last_sign_{};
   Duration played_at_last_want_{};
   Duration elsewhere_{};
+  Duration left_{};
+  Duration earlier_stays_{};
   std::optional<store::Play> play_;
 };
 

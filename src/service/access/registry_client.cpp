@@ -21,7 +21,10 @@ Viewing viewing_of(Viewing::State state, ScreenId screen, TitleId title, std::ui
 store::StoredGrant grant_in(const wire::link::ViewingReply& reply) {
   const store::Date began{std::chrono::milliseconds(reply.began_ms())};
   const store::Date ends{std::chrono::milliseconds(reply.ends_ms())};
-  return {.opened = ends - auth::Grant::kLasts, .ends = ends, .session_began = began};
+  return {.opened = ends - auth::Grant::kLasts,
+          .ends = ends,
+          .session_began = began,
+          .end = reply.closed() ? store::SessionEnd::kQuit : store::SessionEnd::kNotYet};
 }
 
 // Takes `server` off the list, and says whether that has emptied it.
@@ -44,9 +47,10 @@ void RegistryClient::tell_closed(ScreenId screen, TitleId title, std::uint64_t s
   send(viewing_of(Viewing::CLOSED, screen, directory_.edition_of(title), session));
 }
 
-void RegistryClient::ask(Time now, ScreenId screen, TitleId title, Done done) {
+void RegistryClient::ask(Time now, ScreenId screen, TitleId title, Done done, Quorum quorum) {
   const auto question = pose(
       now, viewing_of(Viewing::QUERY, screen, directory_.edition_of(title), 0), std::move(done));
+  question->second.quorum = quorum;
   if (!question->second.awaited.empty()) return;
   question->second.verdict = Verdict::kStranger;
   settle(question);
@@ -77,9 +81,17 @@ void RegistryClient::hear(ServerId server, const wire::link::ViewingReply& reply
   const auto found = open_.find(reply.question());
   if (found == open_.end()) return;
   Question& question = found->second;
-  question.verdict = reply.admitted() ? Verdict::kAdmitted : Verdict::kStranger;
-  question.grant = grant_in(reply);
-  if (reply.admitted() || ends_wait(question.awaited, server)) settle(found);
+  const store::StoredGrant grant = grant_in(reply);
+  // The word about the latest session counts, and one server may have missed that session's close.
+  const bool is_news = std::pair(grant.session_began, grant.end) >=
+                       std::pair(question.grant.session_began, question.grant.end);
+  if (question.verdict == Verdict::kUnheard || ((reply.admitted() || reply.closed()) && is_news)) {
+    question.verdict = reply.admitted() ? Verdict::kAdmitted : Verdict::kStranger;
+    question.grant = grant;
+  }
+  const bool has_enough =
+      question.verdict == Verdict::kAdmitted && question.quorum == Quorum::kOneWitness;
+  if (has_enough || ends_wait(question.awaited, server)) settle(found);
 }
 
 void RegistryClient::lose(ServerId server) {

@@ -15,6 +15,9 @@ namespace kvod::access {
 // does, so no admission rests on one node alone, even while the store is out of reach.
 class RegistryClient {
  public:
+  // Whose answers a question waits for. Only all of them together can tell of a close.
+  enum class Quorum : std::uint8_t { kOneWitness, kAllThatAreUp };
+
   enum class Verdict : std::uint8_t {
     kAdmitted,  // one of them says so
     kStranger,  // all who answered deny it, or there is nobody to ask
@@ -28,7 +31,8 @@ class RegistryClient {
 
   void tell_admitted(Time now, ScreenId screen, const auth::Grant& grant, Done done);
   void tell_closed(ScreenId screen, TitleId title, std::uint64_t session);
-  void ask(Time now, ScreenId screen, TitleId title, Done done);
+  void ask(Time now, ScreenId screen, TitleId title, Done done,
+           Quorum quorum = Quorum::kOneWitness);
   bool reaches_a_holder(TitleId title) const;
 
   void hear(ServerId server, const wire::link::ViewingReply& reply);
@@ -44,6 +48,7 @@ class RegistryClient {
     store::StoredGrant grant;
     Time until;
     Done done;
+    Quorum quorum = Quorum::kOneWitness;
   };
   using Questions = std::map<std::uint64_t, Question>;
 

@@ -38,6 +38,14 @@ void count_sent(store::SessionReport& report, Duration sent) {
   report.sent_by_stay[report.presence.arrived] = floor<std::chrono::milliseconds>(sent);
 }
 
+// A box whose goodbye was lost can come back before its session here has lapsed. It counts one move
+// for the end of a trial at this node, so any further move was to another.
+bool has_been_away(const Session& session, const wire::Want& want) {
+  const std::uint32_t own_move = session.on_trial_until == Time{} ? 0 : 1;
+  return !session.report.sent_by_stay.empty() &&
+         want.tally().moves() > session.report.moves + own_move;
+}
+
 void take_figures(store::SessionReport& report, store::Date date, const Cadence& cadence,
                   const wire::Tally& tally, const wire::Harm& harm) {
   store::SessionReport news{
@@ -79,6 +87,11 @@ void Reporter::follow(Time now, Session& session, const wire::Want& want) const 
   store::SessionReport& report = session.report;
   if (want.tally().moves() > report.moves || session.caller.claim.screens() != report.screens) {
     session.report_at = now;
+  }
+  if (has_been_away(session, want)) {
+    session.meter.begin_stay(now);
+    session.on_trial_until = kNever;
+    report.presence.arrived = std::max(boxes_.date(now), report.presence.arrived + 1ms);
   }
   if (!want.on_trial()) session.on_trial_until = {};
   session.on_trial_until = std::min(session.on_trial_until, now + kLongestTrial);

@@ -28,6 +28,15 @@ class Reporting : public testing::Test, wire::Network {
       for (const auto& task : std::exchange(tasks_, {})) task(now_);
     }
   }
+  // A second's film leaves, and then the box says how often it has moved.
+  void hear_after_a_second(Session& session, std::uint32_t moves) {
+    session.meter.feed(now_, wire::PLAY);
+    run(1s);
+    session.meter.count_film(1);
+    wire::Want want;
+    want.mutable_tally()->set_moves(moves);
+    reporter_.follow(now_, session, want);
+  }
   std::uint64_t sent() { return counters_["reports_sent"]; }
   bool is_stored(std::uint64_t subscriber) const {
     return memory.reports().contains({SubscriberId{subscriber}, 1});
@@ -77,6 +86,17 @@ TEST_F(Reporting, AStoreThatDoesNotAnswerIsSentAboutAsMuchAsOnAQuietEvening) {
   for (int guest = 1; guest <= 6000; ++guest) seat(guest, sharing::Standing::kAdmitted);
   run(store::SessionReport::kEvery);
   EXPECT_LT(sent(), 6000);
+}
+
+TEST_F(Reporting, ABoxThatIsBackBeforeItsSessionLapsedBeginsANewStay) {
+  Session session;
+  hear_after_a_second(session, 0);
+  const store::Date first = session.report.presence.arrived;
+  hear_after_a_second(session, 2);
+  hear_after_a_second(session, 2);
+  EXPECT_GT(session.report.presence.arrived, first);
+  EXPECT_EQ(session.report.sent_by_stay.size(), 2);
+  EXPECT_EQ(session.report.sent(), 2s) << "the other node has counted the second between";
 }
 
 TEST_F(Reporting, RepeatsBackOff) {

@@ -84,7 +84,8 @@ struct Session : transport::Appointment {
   bool lacks_credentials = false;
   auth::Grant grant;
   std::string signed_grant;
-  bool shows_grant = false;  // as it is signed here
+  bool shows_grant = false;      // as it is signed here
+  Time check_grant_at = kNever;  // until somebody who hears of closes has said that it is open
   bool sent_away = false;
   bool came_though_shunned = false;  // so it has fared worse at a peer
 

@@ -101,6 +101,10 @@ bool SessionStreams::describe(Time now, const Session& session, wire::Status& st
   return receiver.has_seen(receiver.version());
 }
 
+void SessionStreams::read_meter(Session& session) {
+  session.meter.count_film(std::exchange(sender_.receiver(raw(session.viewer)).play_sent, 0));
+}
+
 const transport::LossRecord& SessionStreams::losses_of(const Session& session) const {
   return sender_.receiver(raw(session.viewer)).losses;
 }

@@ -46,14 +46,19 @@ ViewerId SessionTable::number_on(std::size_t lane) {
   }
 }
 
+Session* SessionTable::find(const auth::Caller& caller, std::uint64_t id) const {
+  Session* session = find(caller.claim.screen_id());
+  const bool is_its =
+      session != nullptr && session->id == id && session->caller.address == caller.address;
+  return is_its ? session : nullptr;
+}
+
 Session* SessionTable::visit(Time now, const auth::Caller& caller, std::uint64_t id) {
-  const auto found = by_screen_.find(caller.claim.screen_id());
-  if (found == by_screen_.end()) return nullptr;
-  Session& session = *found->second;
-  if (session.id != id || session.caller.address != caller.address) return nullptr;
-  session.caller = caller;
-  session.heard = now;
-  return &session;
+  Session* session = find(caller, id);
+  if (session == nullptr) return nullptr;
+  session->caller = caller;
+  session->heard = now;
+  return session;
 }
 
 std::vector<const Session*> SessionTable::all_of(SubscriberId subscriber) const {

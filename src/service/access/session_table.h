@@ -23,7 +23,9 @@ class SessionTable {
   // The session goes on with another asset, as a new viewer.
   void change_title(Session& session, TitleId title);
 
-  // The caller's session, if it has that id. It counts as a sign of life.
+  // The caller's session, if it has that id.
+  Session* find(const auth::Caller& caller, std::uint64_t id) const;
+  // The same, for a request that the box made of its own accord, which is a sign of life.
   Session* visit(Time now, const auth::Caller& caller, std::uint64_t id);
   Session* find(ScreenId screen) const;
   Session* find(ViewerId viewer);

@@ -178,6 +178,7 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.is_live = title.timeline.extent.live_since.has_value();
   session.grant = accept.grant;
   session.signed_grant = boxes_.signer().sign(session.grant, screen);
+  if (accept.rests_on_signature) session.check_grant_at = now;
   session.recalled = want.recalled();
   session.traits = traits_of(want, usual_memory_ / title.rate);
   session.report = reporter_.begin(caller.claim, title, session.grant);
@@ -315,6 +316,7 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   count_harm(session, want, quality.harm);
   count_start(session, want, quality.starts);
   note_darkness(now, session, want);
+  streams_.read_meter(session);
   reporter_.follow(now, session, want);
   if (hold_if_new(session, want) && session.controls.open_at() > now) {
     ++counters_["controls_throttled"];
@@ -334,6 +336,7 @@ void Sessions::change_asset(Time now, Session& session, const wire::Want& want) 
   const transport::LossRecord losses = streams_.losses_of(session);
   // Newcomers must not get the room that a step back up will need.
   session.headroom = std::max(Rate{}, streams_.room_of(now, session) - asset->rate);
+  streams_.read_meter(session);
   streams_.remove(now, session, false);
   table_.change_title(session, asset->id);
   session.rate = asset->rate;
@@ -412,7 +415,13 @@ void Sessions::tidy(Time now) {
 }
 
 void Sessions::take_answers(Time now) {
-  const auto [registrations, refusals] = admission_.take_answers(now);
+  const auto [registrations, refusals, grant_checks] = admission_.take_answers(now);
+  for (const auto& [caller, id, ended] : grant_checks) {
+    Session* session = table_.find(caller, id);
+    if (session == nullptr) continue;
+    session->check_grant_at = kNever;
+    if (ended) stop(now, *session, *ended);
+  }
   for (const auto& [viewer, heard] : registrations) {
     Session* session = table_.find(viewer);
     if (session == nullptr || session->stage == Stage::kAdmitted) continue;
@@ -430,11 +439,14 @@ void Sessions::take_answers(Time now) {
 
 bool Sessions::stop_if_forbidden(Time now, Session& session) {
   const std::optional<Refusal> refusal = entitlement_.review(now, session, node_);
-  if (!refusal) return false;
+  if (refusal) stop(now, session, *refusal);
+  return refusal.has_value();
+}
+
+void Sessions::stop(Time now, Session& session, const Refusal& why) {
   ++counters_["sessions_stopped"];
-  turn_away(session.caller, session.id, refusal);
-  close(now, session, Ending::kRefused, refusal->code);
-  return true;
+  turn_away(session.caller, session.id, why);
+  close(now, session, Ending::kRefused, why.code);
 }
 
 void Sessions::attend(Time now, Session& session) {

@@ -75,6 +75,7 @@ class Sessions {
   void close(Time now, Session& session, Ending ending,
              std::optional<wire::RefusalCode> stopped_by = {});
   bool stop_if_forbidden(Time now, Session& session);
+  void stop(Time now, Session& session, const Refusal& why);
 
   void follow(Time now, Session& session, const wire::Want& want);
   void change_asset(Time now, Session& session, const wire::Want& want);

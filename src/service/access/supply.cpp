@@ -73,8 +73,9 @@ void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
     }
     if (!allowed || !repair(now, session, name, hole)) {
       ++counters_["asks_ignored"];
-    } else if (!buffer_.holds(name) && !is_on_flash(name) &&
-               may_miss(now, session, viewer->position, hole) &&
+    } else if (buffer_.holds(name) || is_on_flash(name)) {
+      if (!hole.scan()) session.meter.count_film(session.cadence.block_length());
+    } else if (may_miss(now, session, viewer->position, hole) &&
                fetcher_.fetch(now, name, policy_.feed_of(session.viewer).server)) {
       if (!hole.scan()) ++counters_["repairs_missed"];
       session.misses.spend(now, hole.scan() ? kPictureCharge : session.cadence.block_length());

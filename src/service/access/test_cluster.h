@@ -279,6 +279,7 @@ inline Server::Server(Cluster& cluster, ServerId id)
 
 inline void Server::read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) {
   cluster.next_tick.emplace_back([this, name, done = std::move(done)] {
+    if (cluster.directory.find(name.title) == nullptr) return done(clock(), nullptr);
     const Title& title = *cluster.directory.find(name.title);
     std::optional<media::Salt> salt;
     if (media::sealing_of(title) == media::Sealing::kSalted) salt.emplace();

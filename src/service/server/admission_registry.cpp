@@ -22,12 +22,13 @@ std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, const 
   const bool known = found != admissions_.end() && found->second.title == title;
   if (viewing.state() == Viewing::CLOSED) {
     // An older session's last word may come after a newer one's admission.
-    if (known && found->second.session == viewing.session()) admissions_.erase(found);
+    if (known && found->second.session == viewing.session()) found->second.closed = true;
     return std::nullopt;
   }
   wire::link::ViewingReply reply;
   reply.set_question(viewing.question());
-  reply.set_admitted(known);
+  reply.set_admitted(known && !found->second.closed);
+  reply.set_closed(known && found->second.closed);
   if (known && viewing.state() == Viewing::QUERY) {
     reply.set_began_ms(found->second.began_ms);
     reply.set_ends_ms(found->second.ends_ms);

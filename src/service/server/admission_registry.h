@@ -11,7 +11,7 @@
 
 namespace kvod::server {
 
-// Who has been admitted to which of this server's titles, and has not closed. It is what proves a
+// Who has been admitted to which of this server's titles, and who has closed. It is what proves a
 // rebooted box to be no newcomer, when the store never heard of it and its access node has failed.
 class AdmissionRegistry {
  public:
@@ -30,6 +30,7 @@ class AdmissionRegistry {
     // These are for an access node to judge, which knows the date and can ask the store.
     std::int64_t began_ms = 0;
     std::int64_t ends_ms = 0;
+    bool closed = false;  // a restored store may say that the grant is open
   };
 
   void forget_old(Time now);

@@ -43,6 +43,7 @@ void Consignment::hear(Time now, const report::Gone& gone) {
   if (gone.packets > 0) sent_last_ = gone.blocks.from;
   if (gone.packets > 0 && rider_ != nullptr) {
     rider_->receiver.losses.add_film(static_cast<double>(gone.packets));
+    rider_->receiver.note_sent(course_);
     rider_->start.count_block();
   }
   forget(gone.blocks);

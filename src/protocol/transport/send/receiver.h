@@ -73,7 +73,12 @@ class Receiver {
   void note_line_busy(Time until) { line_busy_until_ = until; }
   bool is_line_idle(Time now) const { return now >= line_busy_until_; }
 
+  void note_sent(const Course& course) {
+    if (course.track == Track::kPlay) play_sent += course.cadence.block_length();
+  }
+
   LossRecord losses;
+  Seconds play_sent = 0;  // by its streams, since its owner last took this count
 
  private:
   void tell_lanes(const Order& order);

@@ -417,6 +417,7 @@ void Stream::share_out(const report::GroupBegan& began) {
   for (Receiver* hearer : hearers) {
     hearer->losses.add_film(static_cast<double>(began.shape.packets()));
     hearer->losses.parity += part;
+    hearer->note_sent(course_);
   }
   if (began.parity == 0) return;
   LaneSet& lanes = around_.depot.lanes;

@@ -1,0 +1,137 @@
+// What a session is billed for, and when its grant holds, through outages and short cuts.
+#include "client/box/test_household.h"
+
+namespace kvod::box::test {
+namespace {
+
+using access::test::kFilm;
+
+class Outage : public Household {
+ protected:
+  // The node runs on, but nothing reaches it and nothing that it sends arrives.
+  void cut_off(Node& one, Duration length) {
+    one.stopped = true;
+    one.rewrite = [](Bytes& datagram) { datagram.assign(1, 0); };
+    for (const Time until = now + length; now < until; run(1ms)) one.endpoint->advance(now);
+    one.rewrite = [](Bytes&) {};
+    one.stopped = false;
+  }
+  void retire_film() {
+    Title film = *directory.find(kFilm);
+    film.retired = true;
+    directory.put(film);
+  }
+  Seconds billed() { return to_seconds(records().back().sent()); }
+};
+
+TEST_F(Outage, OfEveryServerIsNotBilled) {
+  Home& home = switch_on(0);
+  run(8s);
+  for (access::test::Server& server : servers) server.stopped = true;
+  run(40s);
+  home.box.close(now);
+  run(5s);
+  EXPECT_NEAR(billed(), seen_by(home), 1);
+}
+
+TEST_F(Outage, OfALinkThatFlapsBillsNoFilmTwice) {
+  for (const Duration cut : {700ms, 1500ms, 3000ms}) {
+    Home& home = switch_on(0);
+    for (int flap = 0; flap < 2; ++flap) {
+      run(5s);
+      cut_off(nodes[0], cut);
+      run(20s);
+    }
+    home.box.close(now);
+    run(5s);
+    ASSERT_GE(records().back().moves, 2);
+    EXPECT_NEAR(billed(), seen_by(home), 1) << to_seconds(cut);
+  }
+}
+
+TEST_F(Outage, OfAMomentLeavesTheLimitOnScreensInForce) {
+  const Home& first = switch_on(0, auth::Terms{1, 1});
+  run(3s);
+  cut_off(nodes[0], 700ms);
+  run(25s);
+  ASSERT_EQ(nodes[0].status().sessions, 1);
+  switch_on(1, auth::Terms{2, 1}, 0, 4s);
+  EXPECT_EQ(first.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Outage, OfABoxDoesNotReviveTheGrantThatItsScreenHasClosed) {
+  Home& frozen = switch_on(0);
+  frozen.stopped = true;
+  retire_film();
+  run(15s);
+  Home& other = switch_on(1, {}, std::nullopt, 3s);
+  ASSERT_TRUE(plays(other));
+  other.box.close(now);
+  run(2s);
+  frozen.stopped = false;
+  run(5s);
+  EXPECT_EQ(frozen.ending, CloseReason::kDisplaced);
+}
+
+TEST_F(Outage, ThatLosesTheStoresWordOfACloseDoesNotReviveTheGrant) {
+  Home& home = switch_on(0);
+  for (Node& one : nodes) one.reach_store(false);
+  home.box.close(now);
+  run(500ms);
+  home.stopped = true;
+  run(10s);
+  for (Node& one : nodes) one.start();
+  for (Node& one : nodes) one.reach_store(true);
+  retire_film();
+  run(5s);
+  const Home& again = switch_on(1, {}, std::nullopt, 3s);
+  EXPECT_EQ(again.refusal, Refusal::kNoSuchTitle);
+}
+
+TEST_F(Outage, OfABoxLeavesItAGrantThatNobodyHasEnded) {
+  Home& frozen = switch_on(0);
+  frozen.stopped = true;
+  retire_film();
+  run(15s);
+  frozen.stopped = false;
+  run(10s);
+  EXPECT_EQ(frozen.box.state(), State::kPlaying);
+}
+
+TEST_F(Outage, OfAPausedBoxKeepsTheExtensionOfItsGrant) {
+  Options its = options();
+  its.token = token({}, 1000h);
+  Home& paused = watch(its);
+  run(3s);
+  paused.box.pause(now);
+  run(2s);
+  now += 11h + 30min;
+  run(10s);
+  retire_film();
+  now += 1h;
+  run(10s);
+  ASSERT_EQ(paused.box.state(), State::kPaused);
+  paused.stopped = true;
+  its.seed += 100;
+  const Home& rebooted = watch(its, std::nullopt);
+  run(4s);
+  EXPECT_TRUE(plays(rebooted));
+}
+
+TEST_F(Outage, ByThePurgeOfAReplacedEditionKeepsTheClosingPlace) {
+  const Home& home = switch_on(0, {}, 0, 7s);
+  Title remade = *directory.find(kFilm);
+  remade.id = TitleId{8};
+  remade.first_id = kFilm;
+  directory.erase(kFilm);
+  directory.purged.insert(kFilm);
+  directory.put(remade);
+  run(5s);
+  ASSERT_EQ(home.ending, CloseReason::kTitleErased);
+  const Home& later = switch_on(0, {}, std::nullopt, 3s);
+  ASSERT_FALSE(later.frames.empty());
+  EXPECT_NEAR(later.frames.front().second, home.frames.back().second, 1);
+}
+
+}  // namespace
+}  // namespace kvod::box::test
