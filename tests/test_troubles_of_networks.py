@@ -194,3 +194,20 @@ def test_viewers_with_no_picture(cluster, tmp_path):
     cluster.assert_clears("access:0", "no_picture")
     wait_until(lambda: len(sessions(cluster)) == 4 and
                not any(session["no_picture"] for session in sessions(cluster)))
+
+
+def test_a_node_that_is_out_of_reach_is_not_taken_for_stopped(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 2), "--name", TITLE)
+    cluster.kvod("titles", "retire", TITLE)
+    cluster.restart_with("gone_after_s = 600", "gone_after_s = 8")
+    nodes = ", ".join(cluster.ip(f"access:{number}") for number in range(2))
+    cluster.drop(*(f"ip {side} {{ {nodes} }} meta l4proto tcp" for side in ("saddr", "daddr")))
+    lapsed_at = time.monotonic() + 10
+    assert "has not reached" in cluster.kvod("subscriber", "block", 5, expect=1).stderr
+    time.sleep(max(0, lapsed_at - time.monotonic()))
+    assert "cannot tell who" in cluster.kvod("titles", "purge", TITLE, expect=1).stderr
+
+    cluster.kvod("keys", "--rotate")
+    cluster.drop("meta l4proto tcp")
+    assert "no answer from" in cluster.kvod("keys", "--drop-previous", expect=1).stderr
+    cluster.drop()

@@ -1,15 +1,21 @@
 #include "operate/cluster/admin_client.h"
 
+#include <netinet/in.h>
+#include <sys/socket.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/core/error.h"
 #include "base/http/client.h"
+#include "base/os/descriptor.h"
 
 namespace kvod::cluster {
 namespace {
 
+constexpr int kSecondsToConnect = 2;
+
 httplib::Client& impatient(httplib::Client& client) {
-  client.set_connection_timeout(2);
+  client.set_connection_timeout(kSecondsToConnect);
   client.set_read_timeout(kTimeToAnswer);
   client.set_write_timeout(1);
   return client;
@@ -42,6 +48,17 @@ nlohmann::json AdminClient::post(const Node& node, const std::string& path) cons
 nlohmann::json ask_troubles(const Node& gateway) {
   httplib::Client client("http://" + gateway.second_address().to_string());
   return answer_of(gateway, impatient(client).Get("/troubles"));
+}
+
+bool is_stopped(const Node& node) {
+  const std::string action = "ask " + node.name.to_string();
+  const os::Descriptor fd(os::checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), action));
+  const timeval patience{.tv_sec = kSecondsToConnect};
+  os::checked(setsockopt(fd.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience), action);
+  const Address address = node.second_address();
+  const sockaddr_in to{AF_INET, htons(address.port), {htonl(address.ip)}};
+  return connect(fd.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to) != 0 &&
+         errno == ECONNREFUSED;
 }
 
 bool is_healthy(const Node& node) {

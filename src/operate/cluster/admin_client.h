@@ -28,6 +28,9 @@ class AdminClient {
 
 // Whether a server, access node or gateway says that it is fit to serve.
 bool is_healthy(const Node& node);
+// Whether the node's machine says that nothing listens for it. One that is only silent may be
+// serving viewers behind a cut.
+bool is_stopped(const Node& node);
 // A gateway's {troubles}. Throws Error if it does not answer.
 nlohmann::json ask_troubles(const Node& gateway);
 

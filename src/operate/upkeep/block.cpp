@@ -18,17 +18,15 @@ BlockReach reach_of(const std::vector<cluster::Node>& nodes, const std::vector<J
   BlockReach reach;
   std::set<std::string> hubs;
   std::set<std::string> hubs_reached;
-  bool any_runs = false;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     hubs.insert(nodes[index].hub);
-    any_runs |= answers[index].contains("blocked");
     if (answers[index].value("blocked", false)) {
       hubs_reached.insert(nodes[index].hub);
     } else {
       reach.unreached.push_back(nodes[index].name.to_string());
     }
   }
-  reach.holds = hubs_reached == hubs || !any_runs;
+  reach.holds = hubs_reached == hubs;
   return reach;
 }
 
@@ -43,7 +41,9 @@ BlockReach await_block(const cluster::Cluster& cluster, SubscriberId subscriber)
   const auto give_up = std::chrono::steady_clock::now() + kPatience;
   for (;; std::this_thread::sleep_for(200ms)) {
     BlockReach reach = reach_of(nodes, ask_all(nodes, ask));
-    if (reach.unreached.empty() || std::chrono::steady_clock::now() >= give_up) return reach;
+    if (!reach.unreached.empty() && std::chrono::steady_clock::now() < give_up) continue;
+    reach.holds = reach.holds || possibly_running(nodes).empty();
+    return reach;
   }
 }
 

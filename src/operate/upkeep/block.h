@@ -11,8 +11,8 @@ namespace kvod::upkeep {
 // How far a block that is in the store has spread.
 struct BlockReach {
   std::vector<std::string> unreached;  // access nodes that have not said that they know of it
-  // A box whose node is cut from the store asks a peer, so one node of each hub is enough. If no
-  // node answers at all, the cluster is stopped.
+  // A box whose node is cut from the store asks a peer, so one node of each hub is enough. Nodes
+  // that are all stopped hear of it when they start.
   bool holds = false;
 };
 

@@ -38,19 +38,12 @@ std::vector<cluster::Node> access_nodes_in(const Directory& directory) {
 
 // One that is cut from the store goes on serving its viewers after its entry has lapsed.
 std::vector<cluster::Node> running_unlisted(const cluster::Cluster& cluster,
-                                            const Directory& directory,
-                                            const cluster::AdminClient& admin) {
+                                            const Directory& directory) {
   std::vector<cluster::Node> nodes = cluster.all(cluster::Role::kAccess);
   std::erase_if(nodes, [&](const cluster::Node& node) {
     return directory.access_nodes.contains(AccessId{node.name.id});
   });
-  const std::vector<Json> answers =
-      ask_all(nodes, [&](const cluster::Node& node) { return admin.get(node, "/status"); });
-  std::vector<cluster::Node> running;
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    if (answers[i].contains("role")) running.push_back(nodes[i]);
-  }
-  return running;
+  return possibly_running(nodes);
 }
 
 // Empty if there is none.
@@ -111,7 +104,7 @@ Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& n
   const Directory directory = catalog.read();
   std::vector<cluster::Node> nodes = access_nodes_in(directory);
   if (!force) {
-    std::ranges::move(running_unlisted(cluster, directory, admin), std::back_inserter(nodes));
+    std::ranges::move(running_unlisted(cluster, directory), std::back_inserter(nodes));
   }
   Purge done;
   for (const Title* title : find_retired(directory, name)) {

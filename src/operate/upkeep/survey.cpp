@@ -183,6 +183,16 @@ std::vector<Json> ask_all(const std::vector<Node>& nodes,
   return answers;
 }
 
+std::vector<Node> possibly_running(const std::vector<Node>& nodes) {
+  const std::vector<Json> answers =
+      ask_all(nodes, [](const Node& node) { return Json{{"stopped", cluster::is_stopped(node)}}; });
+  std::vector<Node> running;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (!answers[i].value("stopped", false)) running.push_back(nodes[i]);
+  }
+  return running;
+}
+
 Json survey(const cluster::Cluster& cluster, Duration member_patience) {
   const cluster::AdminClient admin(cluster::load_keys(cluster));
   store::StoreConfig config = cluster::store_config(cluster);
@@ -272,7 +282,7 @@ KeyCensus take_key_census(const cluster::Cluster& cluster) {
     }
   }
   KeyCensus census;
-  if (running.empty()) return census;
+  if (running.empty() && possibly_running(cluster.streaming_nodes()).empty()) return census;
   for (const Node& node : cluster.nodes) {
     const std::string name = node.name.to_string();
     if (node.name.role == Role::kRelay || renewed.contains(name)) continue;

@@ -17,6 +17,9 @@ using Json = nlohmann::json;
 std::vector<Json> ask_all(const std::vector<cluster::Node>& nodes,
                           const std::function<Json(const cluster::Node&)>& ask);
 
+// All but those that are known to be stopped.
+std::vector<cluster::Node> possibly_running(const std::vector<cluster::Node>& nodes);
+
 // {healthy, viewers, server_streams, plant_streams, nodes}. A node that does not answer is listed
 // as unhealthy, with the reason. By default a member of the store has as long as any other node,
 // or a busy one would be called down.
