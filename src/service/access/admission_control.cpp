@@ -73,9 +73,12 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
   }
   auth::Grant grant = grant_for(want, held, !barred, date);
   grant.title = title.edition_id();  // so it holds for every rendition
-  const bool known = proven || takes_over(now, caller, live);
-  if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");
   const ScreenId screen = caller.claim.screen_id();
+  const bool goes_on =
+      proven && (want.has_current() || want.reconnects() || held->was_given_to(want.session()));
+  const bool known = goes_on || (!changes_film(now, screen, title.id, live) &&
+                                 (proven || takes_over(now, screen, title.film_key(), live)));
+  if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");
   if (const auto sent = refused_.find(screen);
       !known && sent != refused_.end() && sent->second.session == want.session()) {
     if (waiting_room_.holds(screen, title.id)) return RepeatRefusal{sent->second.refusal};
@@ -192,10 +195,24 @@ void AdmissionControl::check_grant(Time now, const Session& session) {
       });
 }
 
-bool AdmissionControl::takes_over(Time now, const auth::Caller& caller, const Session* live) {
-  const auto past = past_.find(caller.claim.screen_id());
-  const bool known = (live != nullptr && live->admitted()) ||
-                     (past != past_.end() && now < past->second.admitted_until);
+FilmKey AdmissionControl::film_of(TitleId title) const {
+  const Title* found = directory_.find(title);
+  return found != nullptr ? found->film_key() : FilmKey{};
+}
+
+bool AdmissionControl::changes_film(Time now, ScreenId screen, TitleId title,
+                                    const Session* live) const {
+  if (live != nullptr && live->admitted()) return film_of(live->title) != film_of(title);
+  const auto past = past_.find(screen);
+  return past != past_.end() && now < past->second.changes_film_until &&
+         past->second.film != film_of(title);
+}
+
+bool AdmissionControl::takes_over(Time now, ScreenId screen, FilmKey film, const Session* live) {
+  const auto past = past_.find(screen);
+  const bool known =
+      (live != nullptr && live->admitted()) ||
+      (past != past_.end() && now < past->second.admitted_until && past->second.film == film);
   if (known) ++counters_["takeovers"];
   return known;
 }
@@ -266,7 +283,8 @@ void AdmissionControl::ask_store(Time now, const FinalRefusal& refusal,
 bool AdmissionControl::vouch(Time now, const FinalRefusal& refusal,
                              const std::optional<store::StoredGrant>& found) {
   const ScreenId screen = refusal.caller.claim.screen_id();
-  if (!found || !is_in_force(*found, screen.first, store_.stop_list(), boxes_.date(now))) {
+  if (!found || changes_film(now, screen, refusal.title, nullptr) ||
+      !is_in_force(*found, screen.first, store_.stop_list(), boxes_.date(now))) {
     return false;
   }
   ++counters_["vouched_for"];
@@ -291,11 +309,14 @@ void AdmissionControl::remember(Time now, const Session& session, Ending ending)
   Past& past = past_[session.caller.claim.screen_id()];
   const store::Date began = session.report.name.began;
   if (session.reported && !past.is_of(session.id, began)) past.records.spend(now, 1);
-  past = {session.id, now, now, registered_title(session), past.sessions, past.records, began};
+  past = {session.id,   now,   now,       registered_title(session), past.sessions,
+          past.records, began, past.film, past.changes_film_until};
   past.sessions.spend(now, 1);
   if (ending == Ending::kLeft) past.ignored_until += kIgnoreLeft;
   if (ending == Ending::kReplaced) past.ignored_until += kIgnoreReplaced;
   if (!session.admitted()) return;
+  past.film = film_of(session.title);
+  past.changes_film_until = ending == Ending::kReplaced ? now + kLingerForSearch : now;
   // A rebooted box that is trying one node after another may be known to this one alone.
   const bool searching = session.standing == Standing::kRebooted && session.lacks_credentials;
   if (ending == Ending::kLeft && searching) past.admitted_until += kLingerForSearch;
@@ -305,8 +326,8 @@ void AdmissionControl::remember(Time now, const Session& session, Ending ending)
 void AdmissionControl::tidy(Time now) {
   absl::erase_if(past_, [now](const auto& entry) {
     const Past& past = entry.second;
-    return now >= std::max({past.ignored_until, past.admitted_until, past.sessions.open_at(),
-                            past.records.full_at()});
+    return now >= std::max({past.ignored_until, past.admitted_until, past.changes_film_until,
+                            past.sessions.open_at(), past.records.full_at()});
   });
   const auto has_lapsed = [now](const auto& entry) { return now >= entry.second.until; };
   absl::erase_if(queries_, has_lapsed);

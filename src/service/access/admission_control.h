@@ -103,6 +103,8 @@ class AdmissionControl {
     // store.
     transport::TokenBucket records{1.0 / 60, 1000};
     store::Date began{};
+    FilmKey film{};             // the last that it was admitted to
+    Time changes_film_until{};  // it has left that for another opening, which is being judged
 
     bool is_of(std::uint64_t session, store::Date date) const {
       return id == session && began == date;
@@ -138,7 +140,11 @@ class AdmissionControl {
   // Whether that is in force, in which case the screen's next Want gets it.
   bool vouch(Time now, const FinalRefusal& refusal, const std::optional<store::StoredGrant>& found);
   void make_final(Time now, const FinalRefusal& refusal);
-  bool takes_over(Time now, const auth::Caller& caller, const Session* live);
+  FilmKey film_of(TitleId title) const;
+  // Whether the screen comes straight from another film. Room is held for one viewing, so it is
+  // then a newcomer, even to a film that it once left open.
+  bool changes_film(Time now, ScreenId screen, TitleId title, const Session* live) const;
+  bool takes_over(Time now, ScreenId screen, FilmKey film, const Session* live);
   bool was_registered(ScreenId screen, TitleId title, const Session* live) const;
   bool awaits_answer(ScreenId screen) const;
 

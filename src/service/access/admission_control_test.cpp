@@ -100,6 +100,55 @@ TEST_F(FullNode, ARebootedBoxIsAdmittedAtOnceAndWaitsOnlyForTheStartBeforeIt) {
   EXPECT_EQ(rebooted.status.granted(), 1);
 }
 
+class ChangeOfFilm : public FullNode {
+ protected:
+  static constexpr TitleId kSmall{8};
+  static constexpr TitleId kAsSmall{9};
+
+  ChangeOfFilm() {
+    for (const TitleId id : {kSmall, kAsSmall}) {
+      directory.put({.id = id,
+                     .name = std::to_string(raw(id)),
+                     .timeline = kTimeline,
+                     .rate = from_streams(0.1)});
+    }
+    run(1s);
+    small = &open(kSmall);
+    viewer(2, 900, 2s);
+    small->stopped = true;
+  }
+
+  Box& open(TitleId title) {
+    Box& box = add_box(1);
+    box.want.set_title(raw(title));
+    box.play(100);
+    run(2s);
+    return box;
+  }
+
+  Box* small = nullptr;
+};
+
+TEST_F(ChangeOfFilm, ALargerOneIsRefusedIfThereIsNoRoomForIt) {
+  ASSERT_EQ(small->status.granted(), 1);
+  EXPECT_THAT(open(kFilm).status.refusal(), testing::HasSubstr("full"));
+}
+
+TEST_F(ChangeOfFilm, ARebootIsNoWayIntoALargerOne) {
+  run(6s);
+  EXPECT_THAT(open(kFilm).status.refusal(), testing::HasSubstr("full"));
+}
+
+TEST_F(ChangeOfFilm, AViewingLeftOpenIsNoWayBackIntoALargerOne) {
+  stored.grant = store::StoredGrant{.ends = store::Date(11h)};
+  EXPECT_THAT(open(kFilm).status.refusal(), testing::HasSubstr("full"));
+}
+
+TEST_F(ChangeOfFilm, TheNextHasTheRoomOfTheLast) {
+  EXPECT_EQ(open(kAsSmall).status.granted(), 1);
+  EXPECT_EQ(status().sessions, 2);
+}
+
 TEST_F(Node, TheOldSessionsLastWantsDoNotTakeItBack) {
   Box& old = viewer(1, 100);
   const Box& rebooted = viewer(1, 300);

@@ -117,7 +117,8 @@ TEST_F(Registered, ItsOwnNodeTakesARebootedBoxBackAtOnceButWaitsForAnotherTitle)
   switched.want.set_title(8);
   switched.play(0);
   run(50ms);
-  EXPECT_EQ(events("takeovers"), 2);
+  EXPECT_EQ(events("takeovers"), 1);
+  EXPECT_EQ(node->sessions_of(SubscriberId{1}, now).at(0).box, switched.address);
   EXPECT_FALSE(is_admitted(switched));
 }
 

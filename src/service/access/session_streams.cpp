@@ -124,7 +124,8 @@ sharing::Box SessionStreams::box_of(const Session& session) const {
           .repair_share = losses_of(session).repair_share(),
           .prefetches = session.traits.prefetches,
           .service_group = session.service_group,
-          .headroom = session.headroom};
+          .headroom = session.headroom,
+          .screen = session.caller.claim.screen_id()};
 }
 
 }  // namespace kvod::access

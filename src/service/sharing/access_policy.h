@@ -39,6 +39,7 @@ struct Box {
   bool prefetches = true;
   const ServiceGroup* service_group = nullptr;  // it must outlive the policy, and never changes
   Rate headroom;  // leased beyond its title's needs, so that it can go back to a better rendition
+  ScreenId screen{};
 
   bool operator==(const Box&) const = default;
 };

@@ -192,6 +192,34 @@ TEST_F(Hub, KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes) {
   EXPECT_TRUE(admits(1));
 }
 
+TEST_F(Hub, OnlyTheAbsentScreenEndsItsAbsence) {
+  join(2);
+  while (admits(viewers % 2)) {
+  }
+  AccessPolicy& policy = region.nodes[0].policy;
+  const auto open_again = [this](int viewer, Standing standing) {
+    region.nodes[0].watchers.erase(ViewerId(viewer));
+    region.press(0, viewer, Mode::kPlay, 5.0 * viewer, 4, standing);
+    region.run(2s);
+    return watcher(0, viewer).picture.has_value();
+  };
+  for (int viewer = 1; viewer <= 19; viewer += 2) {
+    policy.expect_back(region.now, ViewerId(viewer));
+    policy.close(region.now, ViewerId(viewer));
+  }
+  for (int switches = 0; switches < 10; ++switches) {
+    ASSERT_TRUE(open_again(21, Standing::kAdmitted));
+  }
+  EXPECT_FALSE(admits(0));
+
+  for (int viewer = 1; viewer <= 5; viewer += 2) {
+    ASSERT_TRUE(open_again(viewer, Standing::kRebooted));
+    policy.close(region.now, ViewerId(viewer));
+  }
+  region.run(2s);
+  EXPECT_TRUE(admits(0));
+}
+
 TEST_F(Hub, ExpectedToFailBoxesThatComeBackMuchLaterLeaveTheRoomForAFailure) {
   join(2);
   const auto fill = [this] {

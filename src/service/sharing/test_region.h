@@ -143,7 +143,9 @@ class Region : ServerEffects {
     watcher.wanted = {++watcher.command, mode, kFilm.timeline.frame_at(position)};
     if (watcher.command > 1) return nodes[node].policy.control(now, id, watcher.wanted);
     nodes[node].policy.open(now, id, kFilm, standing,
-                            {.buffer = from_stream_seconds(memory), .repair_share = 0},
+                            {.buffer = from_stream_seconds(memory),
+                             .repair_share = 0,
+                             .screen = {SubscriberId(viewer), 0}},
                             watcher.wanted);
   }
 

@@ -64,25 +64,17 @@ void Reservations::expect_back(const Viewer& viewer, Time now) {
   const Home& home = homes_.at(viewer.reservation->home);
   const bool keeps_room = !limits_.peers.empty() && !viewer.box.home;
   const Rate streams = home.streams.value() / home.viewers;
-  absences_.push_back({keeps_room ? now + kTimeToReboot : now, streams});
-  std::ranges::inplace_merge(absences_, absences_.end() - 1, {}, &Absence::until);
-  absent_.count(streams, 1);
+  absences_.begin(viewer.box.screen, streams, keeps_room ? now + kTimeToReboot : now);
   if (now >= back_by_) back_by_ = kNever;
 }
 
 void Reservations::arrive(const Viewer& viewer, Time now) {
   back_by_ = std::min(back_by_, now + kTimeToComeBack);
-  if (viewer.standing != Standing::kNewcomer && !viewer.box.home) end_an_absence();
+  absences_.end(viewer.box.screen);
 }
 
 void Reservations::advance(Time now) {
-  while (now >= back_by_ && !absences_.empty() && now >= absences_.front().until) end_an_absence();
-}
-
-void Reservations::end_an_absence() {
-  if (absences_.empty()) return;
-  absent_.count(absences_.front().streams, -1);
-  absences_.pop_front();
+  if (now >= back_by_) absences_.end_those_due(now);
 }
 
 void Reservations::describe(Occupancy& node) const {
@@ -93,7 +85,7 @@ void Reservations::describe(Occupancy& node) const {
   }
   node.scattering = std::min(kMostForScattering, in_crowds_.value());
   node.repair = unleased_repair_.value();
-  node.absent = absent_.value();
+  node.absent = absences_.streams();
   node.paused = paused_.value();
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <deque>
-
 #include "service/capacity/total.h"
+#include "service/sharing/access/absences.h"
 #include "service/sharing/access/film.h"
 
 namespace kvod::sharing {
@@ -22,7 +21,7 @@ class Reservations {
 
   // The viewer's box has fallen silent, perhaps through no fault of its own. Its place is kept.
   void expect_back(const Viewer& viewer, Time now);
-  // A box has opened a session here. If it has been admitted before, it may be one of those.
+  // A box has opened a session here. Any place that was kept for it is its to use.
   void arrive(const Viewer& viewer, Time now);
   void advance(Time now);
 
@@ -36,13 +35,8 @@ class Reservations {
     int viewers = 0;
     capacity::Total streams;
   };
-  struct Absence {
-    Time until;
-    Rate streams;
-  };
 
   void count(Film& film, const Reservation& reservation, int sign);
-  void end_an_absence();
 
   const AccessLimits& limits_;
   std::map<AccessId, Home> homes_;  // this node among them
@@ -51,8 +45,7 @@ class Reservations {
   capacity::Total paused_;
   capacity::Total in_crowds_;  // the streams of viewers who count for none of their own
   capacity::Total unleased_repair_;
-  std::deque<Absence> absences_;  // the first to end first
-  capacity::Total absent_;
+  Absences absences_;
   Time back_by_ = kNever;
 };
 

@@ -54,20 +54,13 @@ int ServiceGroupLedger::sole_rides(ViewerId viewer) const {
       entry.rides, [&](Phase phase) { return riders_.at({entry.title, phase, entry.only}) == 1; }));
 }
 
-void ServiceGroupLedger::expect_back(Time until) {
+void ServiceGroupLedger::expect_back(ScreenId screen, Time until) {
   ensure(!entries_.empty(), "a box is expected back before its viewer is released");
-  absences_.push_back({until, reserved_.value() / static_cast<double>(entries_.size())});
-  absent_.count(absences_.back().streams, 1);
-}
-
-void ServiceGroupLedger::end_an_absence() {
-  if (absences_.empty()) return;
-  absent_.count(absences_.front().streams, -1);
-  absences_.pop_front();
+  absences_.begin(screen, reserved_.value() / static_cast<double>(entries_.size()), until);
 }
 
 void ServiceGroupLedger::advance(Time now) {
-  while (!absences_.empty() && now >= absences_.front().until) end_an_absence();
+  absences_.end_those_due(now);
   std::erase_if(starts_, [now](const capacity::Start& start) { return now >= start.until; });
 }
 
@@ -85,7 +78,7 @@ ServiceGroupShare ServiceGroupLedger::share(std::size_t peers) const {
           .booked = std::max(leased_.value() + paused_.value(), reserved_.value()),
           .in_crowds = in_crowds_.value(),
           .spread = std::min(in_crowds_.value(), further_peers * crowd_streams_.value()),
-          .absent = absent_.value(),
+          .absent = absences_.streams(),
           .guests = guests_.value()};
 }
 

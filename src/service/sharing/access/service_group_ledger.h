@@ -1,8 +1,7 @@
 #pragma once
 
-#include <deque>
-
 #include "service/capacity/total.h"
+#include "service/sharing/access/absences.h"
 #include "service/sharing/access/film.h"
 
 namespace kvod::sharing {
@@ -30,8 +29,8 @@ class ServiceGroupLedger {
   int sole_rides(ViewerId viewer) const;
 
   // One of its boxes has fallen silent, and its place is kept.
-  void expect_back(Time until);
-  void end_an_absence();
+  void expect_back(ScreenId screen, Time until);
+  void arrive(ScreenId screen) { absences_.end(screen); }
   void add_start(capacity::Start start) { starts_.push_back(start); }
   void advance(Time now);
 
@@ -39,11 +38,6 @@ class ServiceGroupLedger {
   ServiceGroupShare share(std::size_t peers) const;
 
  private:
-  struct Absence {
-    Time until;
-    Rate streams;
-  };
-
   void count(const Entry& entry, int sign);
 
   absl::flat_hash_map<ViewerId, Entry> entries_;
@@ -55,8 +49,7 @@ class ServiceGroupLedger {
   capacity::Total in_crowds_;      // the streams of viewers who count for none of their own
   capacity::Total crowd_streams_;  // one for each crowd of two or more
   capacity::Total guests_;
-  capacity::Total absent_;
-  std::deque<Absence> absences_;  // the first to end first
+  Absences absences_;
   std::vector<capacity::Start> starts_;
 };
 

@@ -37,12 +37,11 @@ void ServiceGroups::rebook(const Viewer& viewer, const Route& route, Time now) {
 void ServiceGroups::expect_back(const Viewer& viewer, Time now) {
   const bool keeps_room = viewer.reservation && !limits_.peers.empty() && !viewer.box.home;
   if (viewer.box.service_group == nullptr || !keeps_room) return;
-  group_of(viewer).ledger.expect_back(now + kTimeToReboot);
+  group_of(viewer).ledger.expect_back(viewer.box.screen, now + kTimeToReboot);
 }
 
 void ServiceGroups::arrive(const Viewer& viewer) {
-  const bool is_back = viewer.standing != Standing::kNewcomer && !viewer.box.home;
-  if (viewer.box.service_group != nullptr && is_back) group_of(viewer).ledger.end_an_absence();
+  if (viewer.box.service_group != nullptr) group_of(viewer).ledger.arrive(viewer.box.screen);
 }
 
 ServiceGroups::Judgement ServiceGroups::judge(const Viewer& viewer, Entry wanted, Priority priority,
