@@ -13,7 +13,7 @@ set(thread_suites "^(history|io|media|real_store|replication)$")
 set(thread_end_to_end "^(demo|up)$")
 # Both leave out the store's fault tests, which spend their time in etcd, and over half the swarm.
 string(JOIN ":" sanitized_filter -UnderLoad.* Member.* Disks/* Spread/* OneBadMember.* SwarmDraws.* Hard/* MixedRates.A*
-       */OverloadSwarm.* Overload.ExpectedToFail*)
+       */OverloadSwarm.* Overload.ExpectedToFail* RecordingModel/* RecordingModel.FailuresAtOnce*)
 foreach(shard RANGE 12 31)
   string(APPEND sanitized_filter :Shard/*/${shard})
 endforeach()

@@ -4,13 +4,13 @@
 # These have no deadline to keep, so they run while the machine is busy.
 set(untimed architecture audit_checks audit_households captions check damaged_masters flash_plan
             ingest ingest_frames ingest_pictures ingest_sound ingest_timing ingest_tracks manual
-            masters open_scenarios plan rates sidecars token)
+            masters numbers open_scenarios plan rates sidecars token)
 
 # These run several clusters at once, or a crowd. Their tests may share one run, so they stay whole.
 set(wide hosts storm)
 
 # These have a live feed, which does not wait for a recorder that is short of cores.
-set(live capture capture_orders dash_live)
+set(live capture capture_faults capture_orders dash_live)
 
 # A file is split into shares that run side by side, and the longest shares start first.
 set(share_s 120)

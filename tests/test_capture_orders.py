@@ -75,7 +75,9 @@ def test_an_order_outlasts_the_store_and_both_recorders_with_no_backup(cluster, 
     cluster.empty_the_store()
     cluster.switch_on_and_wait("recorder:0", "recorder:1")
     wait_until(lambda: cluster.kvod("restore", "--from-nodes", expect=None) and listed(cluster))
-    assert cluster.json("capture", "list")["captures"][0]["name"] == TITLE
+    assert wait_until(lambda: cluster.json("capture", "list")["captures"])[0]["name"] == TITLE
+    cluster.kvod("capture", "stop", TITLE)
+    wait_until(lambda: listed(cluster)["state"] == "on view")
 
 
 def test_recorders_go_on_without_a_voter_that_has_left_the_cluster_file(cluster, feed):

@@ -59,25 +59,32 @@ void deal_feeds(const Wish& wish, const Recorders& recorders, std::span<const Or
   }
 }
 
-// One socket has a unicast port, so a second order would hear nothing.
+// Two programmes cannot come to one unicast port at once. 0.0.0.0 stands for every address, and
+// cannot share a socket with any, as orders that follow each other must.
 void refuse_a_taken_port(const Order& order, std::span<const Order> others) {
   for (const Order& other : others) {
+    if (other.id() == order.id() || other.has_finished_ms()) continue;
     for (const Order::Feed& feed : order.feeds()) {
-      const Address address = FeedUrl::parse(feed.url()).address;
-      const auto is_the_same = [&](const Order::Feed& theirs) {
-        return theirs.recorder() == feed.recorder() &&
-               FeedUrl::parse(theirs.url()).address == address;
-      };
-      if (other.id() != order.id() && !address.is_multicast() && overlap(order, other) &&
-          std::ranges::any_of(other.feeds(), is_the_same)) {
+      const auto rival = std::ranges::find(other.feeds(), feed.recorder(), &Order::Feed::recorder);
+      if (rival == other.feeds().end()) continue;
+      const Address own = FeedUrl::parse(feed.url()).address;
+      const Address theirs = FeedUrl::parse(rival->url()).address;
+      if (own.port != theirs.port || own.is_multicast() || theirs.is_multicast()) continue;
+      if (own.ip == theirs.ip && overlap(order, other)) {
         throw Error("\"{}\" is recorded from {} at that time", other.name(), feed.url());
+      }
+      if ((own.ip == 0) != (theirs.ip == 0)) {
+        throw Error("\"{}\" has that port as {}: give the same address", other.name(),
+                    rival->url());
       }
     }
   }
 }
 
-// An order keeps the name that it was given, and `titles rename` changes only the catalog.
-std::vector<Order> under_present_names(std::vector<Order> orders, const store::StoreConfig& store) {
+// Those that are not called off, under their titles' present names. An order keeps the name that it
+// was given, and `titles rename` changes only the catalog.
+std::vector<Order> as_they_stand(std::vector<Order> orders, const store::StoreConfig& store) {
+  std::erase_if(orders, std::mem_fn(&Order::called_off));
   store::Catalog catalog(store);
   for (Order& order : orders) {
     if (!order.has_format()) continue;
@@ -119,14 +126,14 @@ Desk::Desk(const store::StoreConfig& store)
       now_(store::ask_date(store, std::chrono::seconds(3)).value_or(store::date_now())) {}
 
 std::vector<Order> Desk::list() {
-  return under_present_names(orders_.read([](const std::string& why) { throw Error("{}", why); }),
-                             store_);
+  return as_they_stand(orders_.read([](const std::string& why) { throw Error("{}", why); }),
+                       store_);
 }
 
 Order Desk::order(const Wish& wish, const Recorders& recorders) {
   store::Catalog catalog(store_);
   return orders_.add_beside([&](const std::vector<Order>& others) {
-    Order order = draft_order(wish, recorders, under_present_names(others, store_), now_);
+    Order order = draft_order(wish, recorders, as_they_stand(others, store_), now_);
     order.set_id(os::fresh_seed() | 1);
     Key key;
     ensure(RAND_bytes(key.data(), key.size()) == 1, "the system has randomness");
@@ -162,12 +169,12 @@ Order Desk::extend(const std::string& name, Seconds by) {
 }
 
 std::optional<Order> Desk::stop(const std::string& name) {
-  const Order order = find(name);
-  orders_.erase_unless_begun(order.id());
-  return amend(order, [&](Order& stored) {
+  const std::optional<Order> stopped = amend(find(name), [&](Order& stored) {
+    if (!stored.has_format()) return stored.set_called_off(true);
     stored.set_until_ms(std::min(stored.until_ms(), ms_of(after(now_, kNoticeOfAStop))));
     stored.set_stopped(true);
   });
+  return stopped && stopped->called_off() ? std::nullopt : stopped;
 }
 
 Order Desk::give_up_disks(const std::string& name) {

@@ -1,7 +1,6 @@
 #include "film/capture/desk.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/core/random.h"
 #include "film/capture/feed/rtp.h"
@@ -67,6 +66,8 @@ TEST(Desk, RefusesWhatCouldNotBeRecordedSafely) {
   refuses({{"udp://239.1.1.1:5000"}, "a"}, "an order for \"a\" already");
   refuses({unicast.urls, "b"}, "is recorded from udp://10.0.0.1:5000");
   refuses({.urls = {"udp://239.1.1.1:5000"}, .name = "b", .until = kNow}, "would have ended");
+  refuses({{"udp://10.0.0.1:6000", "udp://10.0.0.1:6000"}, "b"}, "only one recorder can listen");
+  refuses({{"udp://0.0.0.0:5000", "udp://0.0.0.0:5000"}, "b"}, "give the same address");
   refuses({{"http://239.1.1.1:5000"}, "b"}, "is no feed such as");
 }
 
@@ -132,14 +133,6 @@ TEST(Turn, AWriterThatHearsNothingGoesAfterAStandbyThatHearsAnythingAndInTime) {
       EXPECT_LT(standby.comes_at(Turn::kPatience) + kEncoding, slate_at);
     }
   }
-}
-
-// As when both catch up after the servers were away.
-TEST(Turn, ExpectedToFailAWriterOfSlatesThatIsFarBehindGoesLastToo) {
-  constexpr Seconds kBehind = 60;
-  const Seconds slate_at = Turn{true, Heard::kNothing, Heard::kNothing}.comes_at(kBehind);
-  const Seconds whole_at = Turn{false, Heard::kNothing, Heard::kAll}.comes_at(kBehind);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(whole_at + kEncoding, slate_at), "slate_at");
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "film/capture/duty.h"
 
 #include "film/capture/cut/format.h"
-#include "film/capture/feed/url.h"
+#include "film/recording/proposal.h"
 
 namespace kvod::capture {
 namespace {
@@ -18,7 +18,7 @@ bool names(const Order& order, std::uint32_t recorder) {
 }
 
 bool needs_a_take(const Order& order, Date now, bool has_heard) {
-  if (order.has_finished_ms()) return false;
+  if (order.has_finished_ms() || order.called_off()) return false;
   return order.has_format() || has_heard || needs_its_feed(order, now);
 }
 
@@ -29,30 +29,57 @@ bool needs_its_feed(const Order& order, Date now) {
 
 std::vector<std::uint32_t> lacking_recorders(const Order& order,
                                              const std::set<std::uint32_t>& absent, Date now) {
+  const Stage stage = stage_of(order, now);
+  if (stage == Stage::kRecorded || stage == Stage::kMissed || stage == Stage::kCalledOff) return {};
+  const bool is_over = stage == Stage::kFinishing;
   std::vector<std::uint32_t> lacking;
   for (const Order::Feed& feed : order.feeds()) {
-    if (absent.contains(feed.recorder())) lacking.push_back(feed.recorder());
+    if (absent.contains(feed.recorder()) || (feed.out_of_reach() && !is_over)) {
+      lacking.push_back(feed.recorder());
+    }
   }
-  const Stage stage = stage_of(order, now);
-  const bool one_is_enough = stage == Stage::kFinishing && std::ssize(lacking) < order.feeds_size();
-  if (stage == Stage::kRecorded || stage == Stage::kMissed || one_is_enough) lacking.clear();
+  // One recorder is enough to make the film.
+  if (is_over && std::ssize(lacking) < order.feeds_size()) lacking.clear();
   return lacking;
 }
 
-bool stand_in(Order& order, std::uint32_t recorder, std::uint32_t ip,
-              const std::set<std::uint32_t>& absent, Date now) {
-  if (names(order, recorder)) return false;
-  for (const std::uint32_t lacking : lacking_recorders(order, absent, now)) {
-    Order::Feed& feed = *std::ranges::find(*order.mutable_feeds(), lacking, &Order::Feed::recorder);
-    const FeedUrl url = FeedUrl::parse(feed.url());
-    const bool can_hear = url.address.is_multicast() ? url.interface == 0 || url.interface == ip
-                                                     : url.address.ip == ip;
-    if (!can_hear && needs_its_feed(order, now)) continue;
-    feed.set_recorder(recorder);
+bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
+                const std::set<std::uint32_t>& absent, Date now) {
+  const bool is_over = now >= date_of_ms(order.until_ms());
+  const auto suits = [&](const Order::Feed& feed) {
+    return is_over || can_hear(FeedUrl::parse(feed.url()));
+  };
+  const auto count_the_deal = [&] {
     order.set_deals(order.deals() + 1);
     return true;
+  };
+  auto& feeds = *order.mutable_feeds();
+  const auto own = std::ranges::find(feeds, recorder, &Order::Feed::recorder);
+  if (own != feeds.end()) {
+    if (const bool is_deaf = !suits(*own); is_deaf != own->out_of_reach()) {
+      own->set_out_of_reach(is_deaf);
+      return count_the_deal();
+    }
+    if (!own->out_of_reach()) return false;
+  }
+  for (const std::uint32_t lacking : lacking_recorders(order, absent, now)) {
+    Order::Feed& feed = *std::ranges::find(feeds, lacking, &Order::Feed::recorder);
+    if (lacking == recorder || !suits(feed)) continue;
+    if (own != feeds.end()) own->set_recorder(lacking);
+    feed.set_recorder(recorder);
+    feed.set_out_of_reach(false);
+    return count_the_deal();
   }
   return false;
+}
+
+bool hand_over_vote(Order& stored, const Order& known, ServerId from, ServerId to,
+                    std::uint32_t drawn) {
+  merge(known, stored);
+  if (stored.term() != known.term()) return false;
+  std::ranges::replace(*stored.mutable_voters(), raw(from), raw(to));
+  stored.set_term(recording::Proposal::ballot_after(known.term(), drawn));
+  return true;
 }
 
 }  // namespace kvod::capture

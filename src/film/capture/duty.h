@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "film/capture/feed/url.h"
 #include "film/capture/orders.h"
 
 // What an order asks of a recorder at some date. None of these does I/O.
@@ -14,11 +15,19 @@ bool names(const Order& order, std::uint32_t recorder);
 bool needs_a_take(const Order& order, Date now, bool has_heard);
 bool needs_its_feed(const Order& order, Date now);
 
-// Those of its recorders that are `absent`, while it has work for them.
+// Those of its recorders that are `absent` or cannot hear their feeds, while it has work for them.
 std::vector<std::uint32_t> lacking_recorders(const Order& order,
                                              const std::set<std::uint32_t>& absent, Date now);
-// Gives `recorder` the feed of one of those, if it could hear that at `ip`. Returns whether it did.
-bool stand_in(Order& order, std::uint32_t recorder, std::uint32_t ip,
-              const std::set<std::uint32_t>& absent, Date now);
+
+using Reach = std::function<bool(const FeedUrl&)>;
+// Notes whether `recorder` can hear its feed. If it has none that it can, it takes one that lacks a
+// recorder. Returns whether the order has changed.
+bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
+                const std::set<std::uint32_t>& absent, Date now);
+
+// Gives one server's vote to another in `stored`, unless its voters are no longer those of `known`.
+// `drawn` is random, so that no two sets of voters have one term, even across a restore.
+bool hand_over_vote(Order& stored, const Order& known, ServerId from, ServerId to,
+                    std::uint32_t drawn);
 
 }  // namespace kvod::capture

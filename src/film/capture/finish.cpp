@@ -17,6 +17,7 @@
 #include "film/media/seal.h"
 #include "film/recording/chunk.h"
 #include "film/recording/remote_log.h"
+#include "film/recording/seating.h"
 #include "film/replication/throttle.h"
 #include "protocol/auth/grant.h"
 #include "service/store/catalog/claim.h"
@@ -53,8 +54,7 @@ class Replay {
     recording::Request request;
     request.set_kind(recording::Request::FETCH);
     request.set_block(block_);
-    std::size_t answers = 0;
-    std::set<std::uint32_t> with_their_logs;
+    std::map<std::uint32_t, std::optional<recording::Reply>> answers;
     for (std::size_t tries = 0; tries < sources_.size(); ++tries) {
       const auto& [server, log] = sources_.front();
       if (const std::optional<recording::Reply> reply = log->ask(title_.id, request)) {
@@ -63,18 +63,18 @@ class Replay {
         if (open(reply->chunk(), Track::kPlay, play) && open(reply->chunk(), Track::kScan, scan)) {
           return wrap(play, std::move(scan));
         }
-        ++answers;
+        answers[raw(server)] = reply;
         is_stored |= reply->chosen_until() > block_ + 1;
-        if (reply->has_votes_from()) with_their_logs.insert(raw(server));
       }
       std::ranges::rotate(sources_, sources_.begin() + 1);
     }
-    if (!order_ || !is_stored || answers < sources_.size()) return std::nullopt;
+    if (!order_ || !is_stored || answers.size() < sources_.size()) return std::nullopt;
     const bool is_given_up = ms_of(air_date(title_.timeline, title_.timeline.first_frame(block_))) <
                              order_->disks_gone_ms();
-    const auto has_its_log = [&](std::uint32_t voter) { return with_their_logs.contains(voter); };
-    if (with_their_logs.empty() ||
-        (!is_given_up && !std::ranges::all_of(order_->voters(), has_its_log))) {
+    recording::Roll roll;
+    for (const std::uint32_t voter : order_->voters()) roll.push_back(answers[voter]);
+    using enum recording::LostVotes;
+    if (!recording::is_surely_lost(block_, roll, is_given_up ? kGivenUp : kMayReturn)) {
       return std::nullopt;
     }
     Cutter no_feed;
@@ -114,7 +114,10 @@ class Replay {
 };
 
 Error lacks_block(const Title& title, BlockIndex block) {
-  return Error("no server that answers has block {} of \"{}\"", block, title.name);
+  return Error(
+      "no server that answers has block {} of \"{}\"; if its disks are lost for good, see `kvod "
+      "capture disks-gone`",
+      block, title.name);
 }
 
 // Each try has an id and a key of its own, so that no nonce is ever used twice.

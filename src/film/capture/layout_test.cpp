@@ -3,7 +3,6 @@
 #include "film/capture/cut/layout.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/core/random.h"
 #include "film/capture/turn.h"
@@ -109,21 +108,6 @@ TEST(Layout, AFeedThatIsLateOnlyForAWhileIsNotStretched) {
       lay_out_all({}, true, [](Seconds time) { return std::fmod(time, 60) < 50 ? 0.9 : 0; });
   EXPECT_EQ(outcome.repeats, 0);
   EXPECT_EQ(outcome.worst_slip, 0);
-}
-
-TEST(Turn, ExpectedToFailOfTwoThatEachLackSomePicturesTheFullerGoesFirst) {
-  const Timeline timeline{{}, {.end = 12, .live_since = Date()}};
-  const auto turn_with = [&](int pictures, bool wrote_the_last) {
-    std::vector<Stamp> heard(pictures);
-    for (int number = 0; number < pictures; ++number) {
-      heard[number] = {to_ticks(timeline.time_of(number)), air_date(timeline, number)};
-    }
-    const Heard own = heard_of(lay_out(timeline, 0, {}, heard, false).cursor);
-    return Turn{.wrote_the_last = wrote_the_last, .own = own}.comes_at(Turn::kPatience);
-  };
-  const Seconds fuller_at = turn_with(11, false);
-  const Seconds emptier_at = turn_with(2, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(fuller_at, emptier_at), "fuller_at");
 }
 
 }  // namespace

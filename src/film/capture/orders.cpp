@@ -35,12 +35,14 @@ Stage stage_of(const Order& order, Date now) {
   const bool is_over = now >= date_of_ms(order.until_ms());
   if (order.has_finished_ms()) return Stage::kRecorded;
   if (order.has_format()) return is_over ? Stage::kFinishing : Stage::kRecording;
+  if (order.called_off()) return Stage::kCalledOff;
   if (is_over) return Stage::kMissed;
   return now < date_of_ms(order.from_ms()) ? Stage::kWaiting : Stage::kNoFeed;
 }
 
 std::string_view name_of(Stage stage) {
-  constexpr std::array kNames{"waiting", "no feed", "missed", "recording", "finishing", "recorded"};
+  constexpr std::array kNames{"waiting",   "no feed",  "missed",    "recording",
+                              "finishing", "recorded", "called off"};
   return kNames.at(raw(stage));
 }
 
@@ -63,6 +65,7 @@ void merge(const Order& other, Order& order) {
     *order.mutable_format() = other.format();
     *order.mutable_voters() = other.voters();
   }
+  order.set_called_off((order.called_off() || other.called_off()) && !order.has_format());
   if (other.term() > order.term()) {
     order.set_term(other.term());
     *order.mutable_voters() = other.voters();
@@ -172,14 +175,6 @@ std::optional<Order> Orders::amend(std::uint64_t id, const std::function<void(Or
 
 void Orders::erase(std::uint64_t id) {
   client_->commit({store::erase(store::one_key(key_of(id)))});
-}
-
-void Orders::erase_unless_begun(std::uint64_t id) {
-  const std::string key = key_of(id);
-  const std::optional<store::Entry> stored = client_->read(key);
-  if (!stored || decode(stored->value).has_format()) return;
-  client_->commit(
-      {store::when({store::has_value(key, stored->value)}, {store::erase(store::one_key(key))})});
 }
 
 }  // namespace kvod::capture

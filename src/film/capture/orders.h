@@ -22,6 +22,7 @@ enum class Stage : std::uint8_t {
   kRecording,
   kFinishing,  // it is over, and is being made an ordinary title
   kRecorded,
+  kCalledOff,
 };
 Stage stage_of(const Order& order, Date now);
 std::string_view name_of(Stage stage);
@@ -55,7 +56,6 @@ class Orders {
   // The result, or nothing if the order has been erased. `change` must be harmless twice.
   std::optional<Order> amend(std::uint64_t id, const std::function<void(Order&)>& change);
   void erase(std::uint64_t id);
-  void erase_unless_begun(std::uint64_t id);
 
  private:
   std::unique_ptr<store::Client> client_;

@@ -4,6 +4,7 @@
 
 #include "film/capture/cut/format.h"
 #include "film/capture/duty.h"
+#include "film/capture/feed/socket.h"
 #include "film/capture/finish.h"
 #include "film/capture/voters.h"
 #include "film/replication/throttle.h"
@@ -81,7 +82,7 @@ void Recorder::read(Orders& stored) {
     const std::uint64_t id = each.first;
     std::optional<Order> order = each.second;
     const auto take_a_place = [&](Order& copy) {
-      return stand_in(copy, site_.recorder, site_.ip, absent, site_.date());
+      return deal_again(copy, site_.recorder, is_within_reach, absent, site_.date());
     };
     const std::string failure = failure_of([&] {
       if (!order && !unreadable.empty()) return;  // it may be this one
@@ -129,7 +130,8 @@ Directory Recorder::read_servers_if_due(const std::vector<Order>& orders) {
   return store::Catalog(site_.cluster.store).read_servers();
 }
 
-// After a restore, the catalog may list a recording whose order only its voters remember.
+// After a restore, the catalog may list a recording whose order, or whose latest voters, only the
+// servers remember.
 void Recorder::recall_lost_orders(Orders& stored, const std::vector<Order>& known) {
   if (!stored.were_restored()) {
     recall_at_ = {};
@@ -140,7 +142,7 @@ void Recorder::recall_lost_orders(Orders& stored, const std::vector<Order>& know
   Duration rest = kBetweenRecalls;
   for (const auto& [id, title] : directory.titles()) {
     const auto order = std::ranges::find(known, raw(id), &Order::id);
-    if (!title.timeline.extent.live_since || (order != known.end() && order->has_format())) {
+    if (!title.timeline.extent.live_since || (order != known.end() && order->has_finished_ms())) {
       continue;
     }
     if (const std::optional<Order> noted = recall_order(title, directory, site_.cluster.keys)) {
@@ -226,7 +228,10 @@ void Recorder::tend(std::uint64_t id, const std::stop_token& stop) {
   const Stage stage = stage_of(job->order, site_.date());
   const bool is_whole = stage == Stage::kFinishing && job->order.stopped() && job->take &&
                         job->take->figures().is_whole;
-  if (!is_whole && stage != Stage::kRecorded && stage != Stage::kMissed) return;
+  if (!is_whole && stage != Stage::kRecorded && stage != Stage::kMissed &&
+      stage != Stage::kCalledOff) {
+    return;
+  }
   const std::string failure =
       failure_of([&] { is_whole ? finish(job->order, site_, stop) : expire(job->order, site_); });
   change(id, [&](Job& own) {
@@ -273,11 +278,11 @@ Recorder::Status Recorder::status() const {
           fmt::format("the feed of \"{}\" never came; `kvod capture stop` clears this", name));
     }
     for (const std::uint32_t recorder : lacking_recorders(job.order, absent_, site_.date())) {
+      const auto feed = std::ranges::find(job.order.feeds(), recorder, &Order::Feed::recorder);
       add("recording_at_risk",
           fmt::format(
-              "\"{}\" lacks recorder:{}, and no other can take its feed: start that one, or "
-              "order the programme again",
-              name, recorder));
+              "\"{}\" lacks recorder:{}, which {}, and no other can take its feed", name, recorder,
+              absent_.contains(recorder) ? "is away" : "has no address for " + feed->url()));
     }
     if (!job.why_unfollowed.empty()) {
       add("recording_failed",

@@ -14,7 +14,7 @@ class CurrentPanel {
   recording::Panel& of(const Order& order, const ServerAddresses& servers, const auth::Keys& keys);
 
  private:
-  std::pair<std::uint32_t, recording::Panel::Voters> made_for_;
+  std::pair<std::uint64_t, recording::Panel::Voters> made_for_;
   std::unique_ptr<recording::Panel> panel_;
 };
 

@@ -17,8 +17,6 @@ namespace {
 constexpr Seconds kBetweenGlances = 0.03;  // at the feed
 constexpr Seconds kBetweenLooks = 0.15;    // at the servers
 constexpr Seconds kBetweenRollCalls = 1;
-// To a recorder that has heard more, but may be unable to store it.
-constexpr Seconds kLongestYield = 10;
 constexpr Seconds kWorthTelling = 3;
 constexpr Seconds kLongestJoin = 10;  // in which a sound feed has a key frame
 
@@ -26,13 +24,12 @@ void rest(Seconds time, const std::stop_token& stop) {
   replication::rest_until(std::chrono::steady_clock::now() + to_duration(time), stop);
 }
 
-recording::Bid bid_for(const Layout& layout, std::uint32_t recorder, Date listening_since) {
+recording::Bid bid_for(const Layout& layout, std::uint32_t recorder) {
   const auto has_a_picture = [](const Layout::Frame& frame) { return frame.picture.has_value(); };
   recording::Bid bid;
   bid.set_recorder(recorder);
-  bid.set_heard(std::ranges::count_if(layout.frames, has_a_picture) +
-                (heard_of(layout.cursor) == Heard::kAll ? 1 : 0));
-  bid.set_listening_since_ms(ms_of(listening_since));
+  bid.set_pictures(std::ranges::count_if(layout.frames, has_a_picture));
+  bid.set_whole(heard_of(layout.cursor) == Heard::kAll);
   return bid;
 }
 
@@ -87,13 +84,15 @@ Troubles Take::troubles() const {
     troubles.push_back(
         {"recording_failed", fmt::format("cannot record \"{}\": {}", name, failure_)});
   }
+  const std::string losses = listener_ ? listener_->losses() : "";
   const Date heard = std::max({began_, date_of_ms(order_.from_ms()),
                                listener_ ? listener_->last_picture().value_or(began_) : began_});
   if (now > after(heard, kWorthTelling) && now < date_of_ms(order_.until_ms())) {
-    troubles.push_back({"feed_missing", fmt::format("it has had no picture of \"{}\" for {:.0f} s",
-                                                    name, to_seconds(now - heard))});
+    troubles.push_back(
+        {"feed_missing", fmt::format("it has had no picture of \"{}\" for {:.0f} s{}", name,
+                                     to_seconds(now - heard), losses)});
   } else if (order_.has_format() && !figures.is_whole) {
-    if (std::optional<Trouble> trouble = trouble_of_hearing()) troubles.push_back(*trouble);
+    if (std::optional<Trouble> trouble = trouble_of_hearing(losses)) troubles.push_back(*trouble);
     if (hearing_.unrecorded_sound) {
       troubles.push_back(
           {"sound_unrecorded", fmt::format("\"{}\" has no track for the sound on {} of its feed",
@@ -115,7 +114,7 @@ Troubles Take::troubles() const {
 }
 
 // A recorder can stand in for its twin only while it has the whole of the blocks that are stored.
-std::optional<Trouble> Take::trouble_of_hearing() const {
+std::optional<Trouble> Take::trouble_of_hearing(const std::string& losses) const {
   const Timeline timeline = timeline_of(order_);
   const std::string lack =
       hearing_.silent_track
@@ -134,8 +133,8 @@ std::optional<Trouble> Take::trouble_of_hearing() const {
       timeline.start_of(figures_.blocks) - timeline.start_of(hearing_.whole_until.value_or(0));
   if (lacking <= kWorthTelling) return std::nullopt;
   return Trouble{"feed_incomplete",
-                 fmt::format("it has had no whole block of \"{}\" for {:.0f} s: {}", order_.name(),
-                             lacking, lack)};
+                 fmt::format("it has had no whole block of \"{}\" for {:.0f} s: {}{}",
+                             order_.name(), lacking, lack, losses)};
 }
 
 void Take::note_stored(BlockIndex block, const Layout& own) {
@@ -232,7 +231,7 @@ void Take::record(const std::stop_token& stop) {
       rest(kBetweenLooks, stop);
       listen();
     }
-    const recording::Panel::Sighting stored = store_block(block, cursor, stop);
+    const recording::Sighting stored = store_block(block, cursor, stop);
     cursor = stored.cursor.value_or(cursor);
     block = stored.chosen_until > block + kWorthSkipping ? stored.chosen_until - 2 : block + 1;
     const std::scoped_lock lock(mutex_);
@@ -241,14 +240,13 @@ void Take::record(const std::stop_token& stop) {
   }
 }
 
-recording::Panel::Sighting Take::store_block(BlockIndex block, const Cursor& from,
-                                             const std::stop_token& stop) {
+recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
+                                      const std::stop_token& stop) {
   const Order own = order();
   const Timeline timeline = timeline_of(own);
   const Date end = air_date(timeline, timeline.first_frame(block + 1));
   const auto since_the_end = [&] { return to_seconds(site_.date() - end); };
   std::optional<Seconds> ready_at;
-  Seconds yields_until = std::numeric_limits<Seconds>::infinity();
   std::optional<Cutter::Block> made;
   recording::Chunk chunk;
   for (Seconds wait = 0;; rest(wait, stop)) {
@@ -261,19 +259,18 @@ recording::Panel::Sighting Take::store_block(BlockIndex block, const Cursor& fro
 
     const Turn turn{from.writer() == site_.recorder, heard_of(from), heard_of(layout.cursor)};
     recording::Panel& panel = panel_.of(order(), servers(), site_.cluster.keys);
-    // One that goes first need not look, since its proposal would find any block that is chosen.
-    if (!turn.wrote_the_last || turn.own != Heard::kAll || made) {
-      recording::Panel::Sighting seen = panel.look(block, bid_for(layout, site_.recorder, began_));
-      // A later block proves that this one was chosen, even if its copies have been lost since.
-      if (seen.cursor || seen.chosen_until > block + (made ? 1 : 2)) {
-        note_stored(block, layout);
-        return seen;
-      }
-      if (seen.is_outbid) yields_until = std::min(yields_until, now + kLongestYield);
-      if (seen.is_outbid && now < yields_until) {
-        wait = kBetweenLooks;
-        continue;
-      }
+    recording::Sighting seen =
+        panel.look(block, deference_.may_bid() ? std::optional(bid_for(layout, site_.recorder))
+                                               : std::nullopt);
+    const bool holds_back = deference_.holds_back(block, turn.own, seen.outcome, site_.date());
+    // A later block proves that this one was chosen, even if its copies have been lost since.
+    if (seen.cursor || seen.chosen_until > block + (made ? 1 : 2)) {
+      note_stored(block, layout);
+      return seen;
+    }
+    if (holds_back) {
+      wait = kBetweenLooks / 2;
+      continue;
     }
     if (const Seconds left = turn.comes_at(*ready_at) - since_the_end(); left > 0) {
       wait = std::min(left, kBetweenLooks);

@@ -4,6 +4,7 @@
 #include "film/capture/cut/cutter.h"
 #include "film/capture/feed/listener.h"
 #include "film/capture/steward.h"
+#include "film/capture/turn.h"
 
 namespace kvod::capture {
 
@@ -40,7 +41,7 @@ class Take {
     std::optional<std::string> unrecorded_sound;
   };
 
-  std::optional<Trouble> trouble_of_hearing() const;  // under the mutex
+  std::optional<Trouble> trouble_of_hearing(const std::string& losses) const;  // under the mutex
   void note_stored(BlockIndex block, const Layout& own);
   void run(const std::stop_token& stop);
   void watch_voters(const std::stop_token& stop);
@@ -48,13 +49,14 @@ class Take {
   void listen();
   void await_format(const std::stop_token& stop);
   void record(const std::stop_token& stop);
-  recording::Panel::Sighting store_block(BlockIndex block, const Cursor& from,
-                                         const std::stop_token& stop);
+  recording::Sighting store_block(BlockIndex block, const Cursor& from,
+                                  const std::stop_token& stop);
 
   const Site& site_;
   Ports& ports_;
   Cutter cutter_;
   CurrentPanel panel_;
+  Deference deference_;
   Date began_;
   mutable std::mutex mutex_;  // guards the next seven
   Order order_;

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "base/core/timeline.h"
-#include "film/recording/recording.pb.h"
+#include "film/capture/feed/clock.h"
+#include "film/recording/bids.h"
 
 namespace kvod::capture {
 
@@ -13,7 +14,7 @@ inline Heard heard_of(const recording::Cursor& cursor) {
   return cursor.flawed() ? Heard::kPart : Heard::kAll;
 }
 
-// When a recorder proposes its chunk for a block. Recorders never hear of each other: the one that
+// When a recorder proposes its chunk for a block. The one that
 // has heard more of the block goes first, and of two alike, the one that wrote the last block. So a
 // recorder that dies, or loses its feed, costs a wait that a box's lead covers, and no frame.
 struct Turn {
@@ -38,6 +39,38 @@ struct Turn {
         std::max(ready_at, kEarliest.at(raw(last))) + kYields * (raw(last) - raw(own));
     return std::max(yielded, earliest) + (wrote_the_last ? 0 : kStandbyWaits);
   }
+};
+
+// Holds back a flawed block while another recorder may have a better one. A turn is counted from
+// the air, so it orders nothing once the recorders are late. For one recorder, from block to block.
+class Deference {
+ public:
+  // When the voters return, the other recorder's last request may take 2 s to fail.
+  static constexpr Seconds kTimeToBid = 2.5;
+  // To a recorder that has heard more, but may be unable to store it.
+  static constexpr Seconds kLongest = 10;
+
+  // One that cannot reach most voters must not hold up one that can.
+  bool may_bid() const { return in_touch_since_.has_value(); }
+
+  // Call after each look.
+  bool holds_back(BlockIndex block, Heard own, recording::BidOutcome outcome, Date now) {
+    if (outcome == recording::BidOutcome::kUnheard) {
+      in_touch_since_.reset();
+      outbid_.reset();
+      return true;
+    }
+    in_touch_since_ = in_touch_since_.value_or(now);
+    if (own == Heard::kAll) return false;
+    if (now < after(*in_touch_since_, kTimeToBid)) return true;
+    if (outcome == recording::BidOutcome::kBest) return false;
+    if (!outbid_ || outbid_->first != block) outbid_ = {block, now};
+    return now < after(outbid_->second, kLongest);
+  }
+
+ private:
+  std::optional<Date> in_touch_since_;
+  std::optional<std::pair<BlockIndex, Date>> outbid_;
 };
 
 }  // namespace kvod::capture

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/core/inventory.h"
+#include "base/os/entropy.h"
 #include "film/capture/cut/format.h"
+#include "film/capture/duty.h"
 #include "film/recording/proposal.h"
 #include "film/recording/remote_log.h"
 #include "film/recording/seating.h"
@@ -22,7 +24,7 @@ std::optional<Reply> ask(ServerId server, const Directory& directory, const auth
       .ask(title, request);
 }
 
-Request roll_call(std::uint32_t term) {
+Request roll_call(std::uint64_t term) {
   Request request;
   request.set_kind(Request::ROLL_CALL);
   request.set_term(term);
@@ -52,7 +54,7 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
   // No log that was called before the order had a format can have forgotten a vote.
   Orders orders(site.cluster.store, stop);
   const std::optional<Order> stored = orders.find(order.id());
-  if (!stored || stored->has_format()) return stored.value_or(order);
+  if (!stored || stored->has_format() || stored->called_off()) return stored.value_or(order);
   const auto has_chunks = [](const auto& each) { return each.second.chosen_until() > 0; };
   if (catalog.find(title) || orders.is_purged(order.id()) ||
       std::ranges::any_of(present, has_chunks)) {
@@ -81,7 +83,10 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
     }
   }
   for (const ServerId voter : voters) settled.add_voters(raw(voter));
-  return orders.amend(order.id(), std::bind_front(merge, settled)).value_or(order);
+  const auto begin = [&](Order& latest) {
+    if (!latest.called_off()) merge(settled, latest);
+  };
+  return orders.amend(order.id(), begin).value_or(order);
 }
 
 void replace_voter(const Order& order, ServerId absent, const Site& site,
@@ -97,10 +102,8 @@ void replace_voter(const Order& order, ServerId absent, const Site& site,
     request.set_kind(Request::UNSEAT);
     if (!ask(server, directory, site.cluster.keys, title, request)) continue;
     Orders(site.cluster.store, stop).amend(order.id(), [&](Order& stored) {
-      merge(order, stored);
-      if (stored.term() != order.term()) return;
-      std::ranges::replace(*stored.mutable_voters(), raw(absent), raw(server));
-      stored.set_term(order.term() + 1);
+      const auto drawn = static_cast<std::uint32_t>(os::fresh_seed());
+      if (!hand_over_vote(stored, order, absent, server, drawn)) return;
       spdlog::info("server:{} votes on \"{}\" in place of server:{}", raw(server), order.name(),
                    raw(absent));
     });

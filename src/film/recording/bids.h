@@ -8,26 +8,22 @@
 
 namespace kvod::recording {
 
-// Whether `rival` has more of the feed than `own`. Of two that have none, the one that has listened
-// for longer will have its first picture sooner.
-inline bool outbids(const Bid& rival, const Bid& own) {
-  if (rival.heard() != own.heard()) return rival.heard() > own.heard();
-  return own.heard() == 0 && rival.listening_since_ms() < own.listening_since_ms();
-}
+// What the voters make of a recorder's bid. It is unheard unless most of them answer.
+enum class BidOutcome : std::uint8_t { kUnheard, kOutbid, kBest };
 
 // Where the recorders of one programme learn how much the others have heard. It only decides who
 // goes first, so none of it is stored. It does no I/O.
 class Bids {
  public:
-  // Returns whether another recorder that is still at work has a better bid for that block. One
-  // that is a block behind has yet to learn that the last was chosen, so its bid stands in.
+  // Returns whether another recorder that is still at work has more of that block, or may
+  // have: one that is at an earlier block has yet to say.
   bool is_outbid(const Bid& bid, int block, Time now) {
     latest_[bid.recorder()] = {bid, block, now};
     std::erase_if(latest_, [&](const auto& each) { return now - each.second.at > kLasts; });
-    return std::ranges::any_of(latest_, [&](const auto& each) {
+    return !bid.whole() && std::ranges::any_of(latest_, [&](const auto& each) {
       const Placed& rival = each.second;
-      const bool counts = rival.block == block || (rival.block + 1 == block && bid.heard() == 0);
-      return counts && outbids(rival.bid, bid);
+      if (rival.block != block) return rival.block < block;
+      return rival.bid.whole() || rival.bid.pictures() > bid.pictures();
     });
   }
 

@@ -108,12 +108,11 @@ Reply ChunkLog::answer(const Request& request) {
 }
 
 Reply ChunkLog::answer_roll_call(const Request& request) {
-  Reply reply =
-      reply_with(may_vote_on(request.block()) ? Reply::GRANTED : Reply::ABSTAINS, incarnation_);
-  if (request.has_chunk() && request.chunk().note() != reply.chunk().note()) {
-    write(Record::kNote, request);
+  if (request.has_chunk()) {
+    const std::optional<Chunk> kept = note_ ? read_at(*note_) : std::nullopt;
+    if (!kept || kept->note() != request.chunk().note()) write(Record::kNote, request);
   }
-  return reply;
+  return reply_with(may_vote_on(request.block()) ? Reply::GRANTED : Reply::ABSTAINS, incarnation_);
 }
 
 bool ChunkLog::may_vote_on(BlockIndex block) const {

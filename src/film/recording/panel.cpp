@@ -14,7 +14,7 @@ constexpr std::size_t kMostWaiting = 8;
 
 }  // namespace
 
-Panel::Panel(TitleId title, const Voters& voters, const auth::Keys& keys, std::uint32_t term)
+Panel::Panel(TitleId title, const Voters& voters, const auth::Keys& keys, std::uint64_t term)
     : title_(title), term_(term), random_(os::fresh_seed()), voters_(voters.size()) {
   for (const auto& voter : voters) {
     threads_.emplace_back(
@@ -53,25 +53,15 @@ void Panel::seat(const Roll& roll, BlockIndex stuck_at, LostVotes lost_votes) {
   }
 }
 
-Panel::Sighting Panel::look(BlockIndex block, const std::optional<Bid>& bid) {
+Sighting Panel::look(BlockIndex block, const std::optional<Bid>& bid) {
   Request request;
   if (bid) *request.mutable_bid() = *bid;
   request.set_block(block);
-  Sighting sighting;
-  const std::size_t majority = majority_of(threads_.size());
-  std::size_t answers = 0;
-  std::size_t holders = 0;
-  ask(request, [&](std::size_t /*voter*/, const std::optional<Reply>& reply) {
-    // A dead voter fails sooner than the others answer, so it must not count toward the majority.
-    if (!reply) return false;
-    sighting.is_outbid |= reply->yield();
-    sighting.chosen_until = std::max(sighting.chosen_until, reply->chosen_until());
-    if (reply->verdict() == Reply::CHOSEN && ++holders == majority) {
-      sighting.cursor = reply->chunk().cursor();
-    }
-    return ++answers >= majority;
-  });
-  return sighting;
+  Look look(threads_.size());
+  // A dead voter fails sooner than the others answer, so it must not count toward the majority.
+  ask(request,
+      [&](std::size_t /*voter*/, const auto& reply) { return reply && look.hear(*reply); });
+  return look.sighting();
 }
 
 std::optional<Cursor> Panel::propose(BlockIndex block, const Chunk& chunk) {

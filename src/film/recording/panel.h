@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/core/random.h"
+#include "film/recording/look.h"
 #include "film/recording/remote_log.h"
 #include "film/recording/seating.h"
 
@@ -16,17 +17,11 @@ namespace kvod::recording {
 // its own, so that one which hangs holds up nobody. The calls block, and are for one thread.
 class Panel {
  public:
-  struct Sighting {
-    std::optional<Cursor> cursor;  // once a majority has the block
-    BlockIndex chosen_until = 0;   // at any voter that answered
-    bool is_outbid = false;
-  };
-
   // One that the store does not list has no address. It abstains, so the majority stays what it
   // was.
   using Voters = std::map<ServerId, std::optional<Address>>;
 
-  Panel(TitleId title, const Voters& voters, const auth::Keys& keys, std::uint32_t term = 0);
+  Panel(TitleId title, const Voters& voters, const auth::Keys& keys, std::uint64_t term = 0);
   ~Panel();
 
   // Asks who would vote on the block, and leaves the note, if any. It waits for all to answer.
@@ -55,7 +50,7 @@ class Panel {
              const std::stop_token& stop);
 
   TitleId title_;
-  std::uint32_t term_;
+  std::uint64_t term_;
   Random random_;
   std::pair<BlockIndex, std::uint64_t> beaten_;  // the highest ballot seen for that block
   mutable std::mutex mutex_;                     // guards the next three

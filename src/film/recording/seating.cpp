@@ -42,6 +42,14 @@ std::optional<Request> seat_for(std::size_t voter, const Roll& first, const Roll
   return seat_from(untouched, *own);
 }
 
+// A log that was seated later stands for another, which may have the block on a disk that is away.
+bool is_surely_lost(BlockIndex block, const Roll& roll, LostVotes lost_votes) {
+  const auto is_seated = [](const auto& reply) { return reply && reply->has_votes_from(); };
+  if (lost_votes == LostVotes::kGivenUp) return std::ranges::any_of(roll, is_seated);
+  return std::ranges::all_of(
+      roll, [&](const auto& reply) { return is_seated(reply) && reply->votes_from() <= block; });
+}
+
 Request seat_from(BlockIndex block, const Reply& called) {
   Request request;
   request.set_kind(Request::SEAT);

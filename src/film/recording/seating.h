@@ -24,6 +24,9 @@ std::size_t count_able(const Roll& roll);   // to vote
 std::optional<Request> seat_for(std::size_t voter, const Roll& first, const Roll& later,
                                 BlockIndex stuck_at, LostVotes lost_votes);
 
+// Whether a block that no server has given can never come back. `roll` has the voters' answers.
+bool is_surely_lost(BlockIndex block, const Roll& roll, LostVotes lost_votes);
+
 // `called` is the log's answer to a roll call.
 Request seat_from(BlockIndex block, const Reply& called);
 

@@ -2,12 +2,21 @@
 
 #include <absl/strings/ascii.h>
 
+#include <cmath>
+
 namespace kvod::commands {
 namespace {
 
 // While CLI11 has the word, it follows a closing bracket, which would make a list, and "++", which
 // would end the subcommand. No argument can hold it.
 constexpr char kShield = '\0';
+
+// No comparison holds for a NaN, so it would pass any range.
+std::string complaint_unless_finite(const std::string& word) {
+  double value = 0;
+  return CLI::detail::lexical_cast(word, value) && std::isfinite(value) ? ""
+                                                                        : word + " is not a number";
+}
 
 void restore_values(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
@@ -21,6 +30,7 @@ void restore_values(CLI::App& app) {
       while (is_whole_number && is_padded()) word.erase(0, 1);
       return word;
     });
+    if (type.starts_with("FLOAT")) option->check(complaint_unless_finite);
   }
   for (CLI::App* command : app.get_subcommands({})) restore_values(*command);
 }

@@ -29,8 +29,9 @@ store::Date parse_since(const std::string& text) {
   if (double seconds = 0; absl::SimpleAtod(text, &seconds)) {
     time = absl::UnixEpoch() + absl::Seconds(seconds);
   }
-  for (const char* format : {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d%ET%H:%M:%E*S",
-                             "%Y-%m-%d%ET%H:%M", "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d"}) {
+  for (const char* format :
+       {"%Y-%m-%d%ET%H:%M:%E*S%Ez", "%Y-%m-%d%ET%H:%M:%E*S", "%Y-%m-%d%ET%H:%M%Ez",
+        "%Y-%m-%d%ET%H:%M", "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d"}) {
     if (absl::Time parsed; absl::ParseTime(format, text, &parsed, nullptr)) time = parsed;
   }
   if (time < absl::UnixEpoch() || time > absl::UnixEpoch() + absl::Seconds(kYear10000)) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 namespace kvod::capture {
 
 Listener::Listener(Ports& ports, const FeedUrl& url, std::function<Date()> date)
@@ -20,13 +22,28 @@ std::optional<Date> Listener::last_picture() const {
   return last_picture_;
 }
 
+std::string Listener::losses() const {
+  const std::uint64_t dropped = tap_.dropped();
+  const std::scoped_lock lock(mutex_);
+  if (dropped == 0 && failures_ == 0) return "";
+  return fmt::format("; it was too slow for {} datagrams, and its reader has failed {} times",
+                     dropped, failures_);
+}
+
 // Whatever one feed holds, it must not end the process, which records others too.
 void Listener::listen(const std::stop_token& stop) {
+  constexpr Duration kRestAfterAFailure = std::chrono::milliseconds(20);  // the tap keeps the feed
   while (!stop.stop_requested()) {
     try {
       read(stop);
     } catch (const std::exception& error) {
-      spdlog::error("reads the feed at {} afresh: {}", url_.address.to_string(), error.what());
+      std::unique_lock lock(mutex_);
+      if (std::has_single_bit(++failures_)) {
+        spdlog::error("reads the feed at {} afresh, after failure {}: {}", url_.address.to_string(),
+                      failures_, error.what());
+      }
+      lock.unlock();
+      std::this_thread::sleep_for(kRestAfterAFailure);
     }
   }
 }

@@ -15,9 +15,11 @@ class Listener {
   // Keeps the reference. Throws Error.
   Listener(Ports& ports, const FeedUrl& url, std::function<Date()> date);
 
-  // What has come since the last call. From any thread, like the next.
+  // What has come since the last call. From any thread, like the next two.
   Backlog take();
   std::optional<Date> last_picture() const;
+  // What this recorder has itself lost of the feed, in words. Empty if nothing.
+  std::string losses() const;
 
  private:
   void listen(const std::stop_token& stop);
@@ -31,9 +33,10 @@ class Listener {
   RtpSequencer rtp_;
   Bytes datagram_;
   ByteView unread_;
-  mutable std::mutex mutex_;  // guards the next two
+  mutable std::mutex mutex_;  // guards the next three
   Backlog heard_;
   std::optional<Date> last_picture_;
+  std::uint64_t failures_ = 0;
   std::jthread thread_;  // last, so that it ends first
 };
 

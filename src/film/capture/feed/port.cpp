@@ -1,49 +1,31 @@
 #include "film/capture/feed/port.h"
 
 #include <netinet/in.h>
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include <functional>
 #include <set>
 
-#include "base/os/descriptor.h"
+#include "film/capture/feed/socket.h"
 
 namespace kvod::capture {
 namespace {
 
-constexpr int kSocketBytes = 16 << 20;  // as far as net.core.rmem_max allows
 // A tap whose reader is further behind drops what comes, as a socket would.
 constexpr std::size_t kMostWaitingBytes = 64 << 20;
 
 std::size_t cost_of(ByteView datagram) { return sizeof(FeedDatagram) + datagram.size(); }
-
-os::Descriptor open_socket(const FeedUrl& url, std::uint32_t own_ip) {
-  const std::string action = "listen at " + url.address.to_string();
-  os::Descriptor fd(os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), action));
-  const auto set = [&](int level, int option, const auto& value) {
-    os::checked(setsockopt(fd.get(), level, option, &value, sizeof value), action);
-  };
-  set(SOL_SOCKET, SO_RCVBUF, kSocketBytes);
-  if (url.address.is_multicast()) set(SOL_SOCKET, SO_REUSEADDR, 1);
-  const sockaddr_in at{AF_INET, htons(url.address.port), {htonl(url.address.ip)}};
-  os::checked(bind(fd.get(), reinterpret_cast<const sockaddr*>(&at), sizeof at), action);
-  if (!url.address.is_multicast()) return fd;
-  const in_addr interface{htonl(url.interface != 0 ? url.interface : own_ip)};
-  if (url.source == 0) {
-    set(IPPROTO_IP, IP_ADD_MEMBERSHIP, ip_mreq{at.sin_addr, interface});
-  } else {
-    set(IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP,
-        ip_mreq_source{at.sin_addr, interface, {htonl(url.source)}});
-  }
-  return fd;
-}
 
 }  // namespace
 
 class Ports::Port {
  public:
   Port(const FeedUrl& url, std::uint32_t own_ip)
-      : socket_(open_socket(url, own_ip)), thread_(std::bind_front(&Port::receive, this)) {}
+      : url_(url),
+        own_ip_(own_ip),
+        socket_(open_socket(url, own_ip)),
+        thread_(std::bind_front(&Port::receive, this)) {}
 
   void add(Tap& tap) {
     const std::scoped_lock lock(mutex_);
@@ -66,6 +48,7 @@ class Ports::Port {
       socklen_t from_bytes = sizeof from;
       const ssize_t got = recvfrom(socket_.get(), datagram.data(), datagram.size(), 0,
                                    reinterpret_cast<sockaddr*>(&from), &from_bytes);
+      if (got < 0) mend();
       if (got <= 0) continue;
       const std::scoped_lock lock(mutex_);
       for (Tap* tap : taps_) {
@@ -74,6 +57,12 @@ class Ports::Port {
     }
   }
 
+  void mend() try { join_again(socket_, url_, own_ip_); } catch (const std::runtime_error& error) {
+    spdlog::warn("{}", error.what());
+  }
+
+  FeedUrl url_;
+  std::uint32_t own_ip_;
   os::Descriptor socket_;
   std::mutex mutex_;  // guards the next
   std::set<Tap*> taps_;
@@ -118,9 +107,17 @@ std::optional<FeedDatagram> Tap::next(Duration patience, const std::stop_token& 
   return oldest;
 }
 
+std::uint64_t Tap::dropped() const {
+  const std::scoped_lock lock(mutex_);
+  return dropped_;
+}
+
 void Tap::deliver(std::uint32_t sender, ByteView bytes) {
   const std::scoped_lock lock(mutex_);
-  if (waiting_bytes_ > kMostWaitingBytes) return;
+  if (waiting_bytes_ > kMostWaitingBytes) {
+    ++dropped_;
+    return;
+  }
   waiting_bytes_ += cost_of(bytes);
   waiting_.push_back({sender, Bytes(bytes.begin(), bytes.end())});
   arrived_.notify_one();

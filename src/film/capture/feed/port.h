@@ -53,13 +53,15 @@ class Tap {
   // Empty if none comes in time.
   std::optional<FeedDatagram> next(Duration patience, const std::stop_token& stop);
   void deliver(std::uint32_t sender, ByteView bytes);  // from the socket's thread
+  std::uint64_t dropped() const;  // datagrams, since the reader was too far behind
 
  private:
   Ports& ports_;
   FeedUrl url_;
-  std::mutex mutex_;  // guards the next two
+  mutable std::mutex mutex_;  // guards the next three
   std::deque<FeedDatagram> waiting_;
   std::size_t waiting_bytes_ = 0;
+  std::uint64_t dropped_ = 0;
   std::condition_variable_any arrived_;
 };
 

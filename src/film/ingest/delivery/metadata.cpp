@@ -34,7 +34,8 @@ std::string text_of(const toml::node& node) {
 
 std::chrono::sys_seconds parse_time(const std::string& text, int days, const std::string& local) {
   absl::Time time = absl::InfinitePast();
-  const bool has_zone = absl::ParseTime("%E4Y-%m-%d%ET%H:%M:%E*S%Ez", text, &time, nullptr);
+  const bool has_zone = absl::ParseTime("%E4Y-%m-%d%ET%H:%M:%E*S%Ez", text, &time, nullptr) ||
+                        absl::ParseTime("%E4Y-%m-%d%ET%H:%M%Ez", text, &time, nullptr);
   const absl::TimeZone zone = has_zone ? absl::UTCTimeZone() : load_zone(local);
   for (const char* format :
        {"%E4Y-%m-%d%ET%H:%M:%E*S", "%E4Y-%m-%d %H:%M:%E*S", "%E4Y-%m-%d%ET%H:%M"}) {

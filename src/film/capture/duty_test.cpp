@@ -1,0 +1,47 @@
+#include "film/capture/duty.h"
+
+#include <gmock/gmock.h>
+
+#include "film/capture/desk.h"
+#include "film/capture/feed/clock.h"
+
+namespace kvod::capture {
+namespace {
+
+const Date kNow = to_date(1'800'000'000);
+
+// The feeds go to second addresses, of which the cluster file knows nothing.
+Order order_of_a_minute() {
+  return draft_order(
+      {.urls = {"udp://10.2.0.1:5000", "udp://10.2.0.0:5000"}, .name = "a", .length = 60},
+      {{0, 0x0A000001}, {1, 0x0A000002}}, {}, kNow);
+}
+
+TEST(Duty, RecordersSwapFeedsThatOnlyTheOtherCanHear) {
+  Order order = order_of_a_minute();
+  const auto deal = [&](std::uint32_t recorder) {
+    const auto can_hear = [&](const FeedUrl& url) { return (url.address.ip & 0xFF) == recorder; };
+    return deal_again(order, recorder, can_hear, {}, kNow);
+  };
+  const Order first = order;
+  EXPECT_TRUE(deal(0));
+  EXPECT_THAT(lacking_recorders(order, {}, kNow), testing::ElementsAre(0));
+  EXPECT_FALSE(deal(2));
+  for (const std::uint32_t recorder : {1, 0, 1}) EXPECT_TRUE(deal(recorder));
+  EXPECT_FALSE(deal(0) || deal(1));
+  merge(first, order);
+  EXPECT_EQ(order.feeds(0).recorder(), 1);
+  EXPECT_THAT(lacking_recorders(order, {}, kNow), testing::IsEmpty());
+}
+
+TEST(Duty, AFeedIsLetGoSoonAfterAnEndThatIsSureAndLaterAfterOneThatMayHaveMoved) {
+  Order order = order_of_a_minute();
+  EXPECT_TRUE(needs_its_feed(order, after(kNow, 90)));
+  EXPECT_FALSE(needs_its_feed(order, after(kNow, 600)));
+  order.set_stopped(true);
+  EXPECT_TRUE(needs_its_feed(order, after(kNow, 62)));
+  EXPECT_FALSE(needs_its_feed(order, after(kNow, 90)));
+}
+
+}  // namespace
+}  // namespace kvod::capture

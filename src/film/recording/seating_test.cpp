@@ -1,0 +1,107 @@
+#include "film/recording/seating.h"
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <boost/endian/conversion.hpp>
+
+#include "film/media/asset.h"
+#include "film/recording/bids.h"
+#include "film/recording/test_voter.h"
+
+namespace kvod::recording {
+namespace {
+
+class Seat : public testing::Test, public Server {
+ protected:
+  Reply call() { return log->answer(request_for(Request::ROLL_CALL, 0)); }
+  bool votes_on(BlockIndex block) {
+    return log->answer(request_for(Request::PREPARE, block, 1)).verdict() == Reply::GRANTED;
+  }
+};
+
+TEST_F(Seat, ANewLogVotesOnlyFromItsSeatOnAndRemembersThat) {
+  boot();
+  EXPECT_FALSE(votes_on(0));
+  log->answer(seat_from(5, call()));
+  boot();
+  EXPECT_FALSE(votes_on(4));
+  EXPECT_TRUE(votes_on(5));
+  log->answer(request_for(Request::UNSEAT, 0));
+  boot();
+  EXPECT_FALSE(votes_on(5));
+}
+
+TEST_F(Seat, GoesOnlyToTheLogThatWasCalled) {
+  boot();
+  const Request seat = seat_from(0, call());
+  boot();
+  log->answer(seat);
+  EXPECT_FALSE(votes_on(0));
+}
+
+TEST_F(Seat, ALogOfVersionOneHasItFromTheFirstBlock) {
+  boot();
+  log->answer(request_for(Request::TEACH, 0));
+  ASSERT_EQ(disk.bytes.size(), 40);
+  disk.bytes[3] = 1;
+  boost::endian::store_big_u64(&disk.bytes[32], media::checksum_of(ByteView(disk.bytes).first(32)));
+  for (const BlockIndex block : {1, 2}) {  // the second time, the log has both versions
+    boot();
+    EXPECT_TRUE(log->has(0));
+    EXPECT_TRUE(votes_on(block));
+  }
+}
+
+TEST_F(Seat, ALogKeepsANoteOnceHoweverOftenItComes) {
+  boot();
+  Request noting = request_for(Request::ROLL_CALL, 0);
+  noting.mutable_chunk()->set_note("an order");
+  log->answer(noting);
+  const std::size_t size = disk.bytes.size();
+  boot();
+  log->answer(noting);
+  EXPECT_EQ(disk.bytes.size(), size);
+  EXPECT_EQ(log->answer(request_for(Request::RECALL, 0)).chunk().note(), "an order");
+}
+
+// With a second voter that missed the block, and the third cut off, another chunk can be chosen.
+TEST_F(Seat, ExpectedToFailAnOldDiskDoesNotVoteAgainOnTheBlocksJustAfterItsEnd) {
+  boot_as_a_first_voter();
+  const Bytes old = disk.bytes;
+  log->answer(request_for(Request::ACCEPT, 0, 2));
+  disk.bytes = old;
+  boot();
+  const bool votes_again = votes_on(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(votes_again), "votes_again");
+}
+
+TEST(LostBlock, IsSureOnlyIfEveryVoterStillHasTheLogThatWouldHoldIt) {
+  const auto seated_at = [](BlockIndex block) {
+    Reply reply;
+    reply.set_votes_from(block);
+    return std::optional(reply);
+  };
+  EXPECT_TRUE(is_surely_lost(5, {seated_at(0), seated_at(0), seated_at(5)}, LostVotes::kMayReturn));
+  for (const auto& third : Roll{seated_at(6), Reply(), std::nullopt}) {
+    EXPECT_FALSE(is_surely_lost(5, {seated_at(0), seated_at(0), third}, LostVotes::kMayReturn));
+    EXPECT_TRUE(is_surely_lost(5, {seated_at(0), seated_at(0), third}, LostVotes::kGivenUp));
+  }
+}
+
+TEST(Bids, OfTwoThatEachLackSomePicturesTheFullerGoesFirstUntilItFallsSilent) {
+  Bid emptier;
+  emptier.set_pictures(2);
+  Bid fuller;
+  fuller.set_recorder(1);
+  fuller.set_pictures(11);
+  Bids bids;
+  EXPECT_FALSE(bids.is_outbid(fuller, 6, {}));
+  EXPECT_TRUE(bids.is_outbid(emptier, 7, {})) << "the other has yet to say what it has";
+  EXPECT_FALSE(bids.is_outbid(fuller, 7, {}));
+  EXPECT_TRUE(bids.is_outbid(emptier, 7, {}));
+  EXPECT_FALSE(bids.is_outbid(emptier, 7, Time(std::chrono::seconds(4))));
+}
+
+}  // namespace
+}  // namespace kvod::recording
