@@ -6,7 +6,12 @@ from apps import APPS, app_in_chromium, dash_url
 from browsers import Page, chromium
 from feeds import CLOSED_GROUPS, frames_stored, free_group, listed, make_feed, on_air, order
 from harness import Cluster, wait_until
+from players import save_place
 from viewing import FPS, TITLE, token
+
+IS_RECORDING = """
+  return fetch('/api/titles', {headers: {Authorization: `Bearer ${arguments[0]}`}})
+    .then((answer) => answer.json()).then(({titles}) => titles[0].recording)"""
 
 
 @pytest.fixture
@@ -45,3 +50,18 @@ def test_the_page_plays_on_while_it_becomes_a_film(cluster, tmp_path):
         video = page.watch_video("plain")
         page.one("#films .live").click()
         assert_it_plays_from_the_edge_to_the_end(cluster, video)
+
+
+def test_a_stale_live_button_keeps_the_saved_place(cluster, tmp_path):
+    cluster.kvod("titles", "unprotect", TITLE)
+    save_place(cluster, 1, 4 * FPS)
+    with chromium() as driver:
+        page = Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", tmp_path)
+        page.visit(f"/#token={token(cluster, 1)}")
+        live = page.one("#films .live")
+        cluster.kvod("capture", "stop", TITLE)
+        wait_until(lambda: not driver.execute_script(IS_RECORDING, token(cluster, 1)))
+        live.click()
+        wait_until(lambda: "programme is over" in page.text("#problem")[0])
+        page.one("#player[data-state=playing]")
+        assert 4 * FPS <= wait_until(page.frame) < listed(cluster)["frames"] - 1

@@ -352,3 +352,43 @@ def test_the_whole_player_fits_a_phone(playing):
         playing.one("#back").click()
         playing.one("#unfinished li")
         playing.shoot("list-on-a-phone")
+
+
+def test_space_pauses_after_a_menu_was_left_by_escape(playing):
+    playing.driver.execute_script("document.getElementById('subtitles').hidden = false")
+    playing.driver.execute_script(
+        "arguments[0].dispatchEvent(new Event('pointerdown', {bubbles: true}));"
+        "arguments[0].focus()", playing.one("#subtitles"))
+    type_keys(playing, Keys.ESCAPE, " ")
+    playing.says("Paused")
+
+
+def reload_until(page, condition):
+    """The gateway hears of a change to the catalog a moment after the command."""
+    wait_until(lambda: page.driver.refresh() or time.sleep(1) or condition())
+
+
+def test_forward_does_not_go_on_in_another_film_that_has_taken_the_name(cluster, page, subscriber):
+    ingest = ["ingest", "--name", "1 bulletin", "--id"]
+    cluster.kvod(*ingest, "monday", make_small_film(cluster.folder / "monday.mp4", seconds=20))
+    page.visit(f"/#token={token(cluster, subscriber)}")
+    reload_until(page, lambda: page.text("#films h2")[:1] == ["1 bulletin"])
+    page.press("#films li:first-child .start", "playing")
+    page.press("#toggle", "paused")
+    page.driver.back()
+    cluster.kvod("titles", "rename", "1 bulletin", "2 bulletin")
+    cluster.kvod(*ingest, "tuesday", make_small_film(cluster.folder / "tuesday.mp4", seconds=21))
+    reload_until(page, lambda: page.text("#films h2")[:2] == ["1 bulletin", "2 bulletin"])
+    page.driver.forward()
+    page.press("#toggle", "closed")
+    assert "another film" in page.text("#state")[0]
+
+
+def test_a_reload_takes_the_player_that_the_films_protection_now_needs(cluster, playing):
+    cluster.kvod("titles", "protect", TITLE)
+    try:
+        reload_until(playing, lambda: playing.all("#player.plain"))
+    finally:
+        cluster.kvod("titles", "unprotect", TITLE)
+    reload_until(playing, lambda: not playing.all("#player.plain"))
+    playing.one("#player[data-state=playing]")

@@ -92,6 +92,7 @@ class Page(Remote):
         self.link: PageSocket | None = None
         self.shown = -1
         self.is_on = True
+        self.is_paused = False
         self.listener = threading.Thread(target=self.stay_connected, daemon=True)
         self.listener.start()
 
@@ -127,6 +128,10 @@ class Page(Remote):
                 self.opening |= {"pass": head.pop("pass"), "reconnect": True}
             if head["event"] in ("admitted", "playing") and not head.get("automatic"):
                 self.opening["frame"], self.shown = head["frame"], -1
+            if head["event"] in ("paused", "playing"):
+                self.is_paused = head["event"] == "paused"
+            if head["event"] == "admitted" and self.is_paused:
+                self.send("pause")  # a new session plays, and the viewer has not pressed Play
             self.sitting.note(**head)
             return
         pictures.write(body[:head["bytes"]])

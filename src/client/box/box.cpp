@@ -181,7 +181,7 @@ class Box::Impl {
           saver.clock().notice_sleep(now);
           saver.receive(now, from, message->saved());
         }
-        earlier_.remove_if(std::mem_fn(&Saver::idle));
+        drop_settled_savers(now);
       }
       if (!playback_) return;
       playback_->receive(now, from, *message);
@@ -198,7 +198,7 @@ class Box::Impl {
       saver.clock().notice_sleep(now);
       saver.advance(now, hub_.nodes().front().address, hub_.nodes());
     }
-    earlier_.remove_if(std::mem_fn(&Saver::idle));
+    drop_settled_savers(now);
     if (playback_) playback_->advance(now);
     ask_again_if_missed(now);
     if (!inquiry_) return;
@@ -283,6 +283,18 @@ class Box::Impl {
     }
     inquiry_.reset();
     playback_.emplace(now, std::move(setup), options_, hub_, uplink_, observer_);
+    drop_settled_savers(now);
+  }
+
+  // A resume reads the store only once this box's own saves of the film are stored or given up.
+  void drop_settled_savers(Time now) {
+    if (earlier_.empty()) return;
+    earlier_.remove_if(std::mem_fn(&Saver::idle));
+    if (!playback_) return;
+    const bool waits = std::ranges::any_of(earlier_, [this](const Saver& saver) {
+      return playback_->title().shares_edition_with(saver.title());
+    });
+    playback_->time_recall(waits ? kNever : now);
   }
 
   void receive_beacon(Time now, Address from, ByteView datagram) {

@@ -8,14 +8,6 @@ using access::test::kFilm;
 
 class Outage : public Household {
  protected:
-  // The node runs on, but nothing reaches it and nothing that it sends arrives.
-  void cut_off(Node& one, Duration length) {
-    one.stopped = true;
-    one.rewrite = [](Bytes& datagram) { datagram.assign(1, 0); };
-    for (const Time until = now + length; now < until; run(1ms)) one.endpoint->advance(now);
-    one.rewrite = [](Bytes&) {};
-    one.stopped = false;
-  }
   void retire_film() {
     Title film = *directory.find(kFilm);
     film.retired = true;
@@ -116,6 +108,52 @@ TEST_F(Outage, OfAPausedBoxKeepsTheExtensionOfItsGrant) {
   const Home& rebooted = watch(its, std::nullopt);
   run(4s);
   EXPECT_TRUE(plays(rebooted));
+}
+
+TEST_F(Outage, OfTheStoreAtAColdStartLetsNoWrongClockDateARecord) {
+  now += 2000h;
+  for (const Duration error : {-1440h, -1h, 1h, 1440h}) {
+    for (const Duration plays_on : {0s, 20s}) {
+      nodes[0].start_before_the_store(error);
+      memory().available = false;
+      run(3s);
+      const std::size_t before = records().size();
+      const Time opened = now;
+      Options its = options();
+      its.token = token({}, 10'000h);
+      Home& home = watch(its);
+      run(5s);
+      memory().available = true;
+      nodes[0].reach_store(true);
+      run(plays_on);
+      EXPECT_TRUE(plays(home));
+      home.box.close(now);
+      run(10s);
+      ASSERT_EQ(records().size(), before + 1) << error / 1h << " h, " << plays_on / 1s << " s";
+      EXPECT_NEAR(to_seconds(records().back().name.began.time_since_epoch()), to_seconds(opened),
+                  1);
+      EXPECT_NEAR(billed(), seen_by(home), 1);
+    }
+  }
+}
+
+TEST_F(Outage, OfTheStoreLetsNoResumeOvertakeItsBoxsOwnClose) {
+  for (Duration delay{}; delay < 600ms; delay += 50ms) {
+    Home& home = switch_on(0, {}, 0, 4s + delay);
+    const FrameIndex left_at = home.frames.back().second;
+    memory().available = false;
+    home.box.close(now);
+    run(delay);
+    home.frames.clear();
+    home.box.open(now, "film", std::nullopt);
+    run(700ms);
+    memory().available = true;
+    run(3s);
+    ASSERT_FALSE(home.frames.empty());
+    EXPECT_NEAR(home.frames.front().second, left_at, 1) << delay / 1ms;
+    home.box.close(now);
+    run(1s);
+  }
 }
 
 TEST_F(Outage, ByThePurgeOfAReplacedEditionKeepsTheClosingPlace) {

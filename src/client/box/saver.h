@@ -21,6 +21,9 @@ class Saver {
         std::uint64_t last_id, Uplink& uplink, Observer& observer);
 
   void recall(Time now, bool own_place) { recalling_ = {own_place, {now, now}}; }
+  void time_recall(Time at) {
+    if (recalling_ && recalling_->attempts.made == 0) recalling_->attempts = {at, at};
+  }
   void use_ticket(const std::string& ticket) { ticket_ = ticket; }
   bool has_ticket() const { return !ticket_.empty(); }
   // Says that the session is open, so that the box is no newcomer if it reboots.
@@ -47,6 +50,7 @@ class Saver {
   StoreClock& clock() { return clock_; }
   const StoreClock& clock() const { return clock_; }
   std::uint64_t last_id() const { return ids_; }
+  TitleId title() const { return title_; }
   bool idle() const { return saves_.empty(); }
   bool has_chosen_place_waiting() const;
   std::uint64_t fenced() const { return fenced_; }

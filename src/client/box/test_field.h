@@ -52,24 +52,40 @@ class Node final : public access::test::Host {
                                  .groups = {{0xEF020000 + 1000 * id_, 1}, 100},
                                  .cluster_key = cluster.keys.cluster,
                                  .token_key = cluster.keys.billing,
+                                 .date = [this](Time at) { return to_seconds(at + clock_error_); },
                                  .seed = 100 + id_,
                                  .service_groups = service_groups_},
                   own_directory ? *own_directory : cluster.directory, *this, *store_);
     endpoint = &*logic;
   }
 
-  using Host::send;
+  void send(Address to, wire::Train train) override {
+    if (train.block->name().track == Track::kPlay) {
+      play_blocks_sent += static_cast<double>(train.packets()) /
+                          static_cast<double>(train.block->shape().packets());
+    }
+    Host::send(to, std::move(train));
+  }
   void send(Address to, ByteView datagram) override {
     const bool to_server = wire::kind_of(datagram) == wire::Kind::kLink;
     if (to_server || !plant_loss || !plant_loss(to, datagram)) Host::send(to, datagram);
   }
   Time arrival(Time now) const override { return now - reads_late; }
   Time caught_up_at(Time now) const override { return std::min(now, behind_since); }
-  void reach_store(bool reachable) { store_->reachable = reachable; }
+  void reach_store(bool reachable) {
+    store_->reachable = reachable;
+    store_->knows_date |= reachable;
+  }
+  void start_before_the_store(Duration clock_error) {
+    clock_error_ = clock_error;
+    start();
+    store_->reachable = store_->knows_date = false;
+  }
   access::Status status() const { return logic->status(cluster.now); }
 
   std::optional<Directory> own_directory;  // from its next start, in place of the cluster's
   Loss plant_loss;
+  double play_blocks_sent = 0;
   Duration reads_late{};
   Time behind_since = kNever;  // with its groups
   std::optional<access::AccessNode> logic;
@@ -77,6 +93,7 @@ class Node final : public access::test::Host {
  private:
   std::uint32_t id_;
   double streams_;
+  Duration clock_error_{};
   std::vector<ServiceGroup> service_groups_;
   store::MemoryStore& memory_;
   std::optional<store::MemoryStore::Client> store_;

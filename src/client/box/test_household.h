@@ -26,6 +26,14 @@ class Household : public Field {
     run(wait);
     return home;
   }
+  // The node runs on, but nothing reaches it and nothing that it sends arrives.
+  void cut_off(Node& one, Duration length) {
+    one.stopped = true;
+    one.rewrite = [](Bytes& datagram) { datagram.assign(1, 0); };
+    for (const Time until = now + length; now < until; run(1ms)) one.endpoint->advance(now);
+    one.rewrite = [](Bytes&) {};
+    one.stopped = false;
+  }
   void label_film(std::vector<std::string> labels) {
     Title film = *directory.find(access::test::kFilm);
     film.labels = std::move(labels);

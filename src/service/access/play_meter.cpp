@@ -47,7 +47,8 @@ void PlayMeter::hear(Time now, store::Date arrived, const wire::Want& want) {
     if (silent >= kLongestLull) return play_.reset();
     sign -= silent;
   }
-  if (!play_ || sign > play_->until + kLongestLull) play_ = {sign, sign};
+  // The date may also have been put back.
+  if (!play_ || std::chrono::abs(sign - play_->until) > kLongestLull) play_ = {sign, sign};
   play_->until = std::max(play_->until, sign);
 }
 

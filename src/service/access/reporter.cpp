@@ -83,6 +83,21 @@ store::SessionReport Reporter::begin(const auth::Claim& claim, const Title& titl
           .presence = {.opened = grant.opened}};
 }
 
+void Reporter::note_new(Time now, const Session& session) {
+  if (!store_.agreed_date(now)) guessed_.add(now, session.report.name, boxes_.date(now));
+}
+
+void Reporter::correct_dates(Time now, Session& session) {
+  check_guesses(now);
+  const auto error = guessed_.error_of(session.report.name).value_or(0ms);
+  if (error == 0ms) return;
+  session.report = redated(session.report, error);
+  session.grant.began += error;
+  session.grant.opened += error;
+  session.grant.ends += error;
+  session.signed_grant = boxes_.signer().sign(session.grant, session.caller.claim.screen_id());
+}
+
 void Reporter::follow(Time now, Session& session, const wire::Want& want) const {
   store::SessionReport& report = session.report;
   if (want.tally().moves() > report.moves || session.caller.claim.screens() != report.screens) {
@@ -179,7 +194,9 @@ void Reporter::pass_on(Time now, const auth::Claim& claim, const Title& title,
   report.end = end_for(ending);
   // The box gives up in the end. This node's own last report goes with the box's, in one write.
   if (const Unanswered* entry = enqueue(report, now + kTimeToAnswer)) report = entry->report;
-  store_.report(report, [this, report, done = std::move(done)](Time then) {
+  const auto error = guessed_.error_of(report.name);
+  if (!error) return;
+  store_.report(redated(report, *error), [this, report, done = std::move(done)](Time then) {
     answered(report);
     done(then);
   });
@@ -208,8 +225,14 @@ bool Reporter::is_settled() const {
          });
 }
 
+void Reporter::check_guesses(Time now) {
+  if (guessed_.empty()) return;
+  if (const auto agreed = store_.agreed_date(now)) guessed_.check(now, *agreed);
+}
+
 void Reporter::advance(Time now) {
   if (now < next_round_) return;
+  check_guesses(now);
   next_round_ = now + kBetweenRounds;
   if (now >= tidy_at_) give_up_silent_guests(now);
   std::erase_if(in_flight_, [now](const auto& sent) { return now >= sent.second + kTimeToAnswer; });
@@ -226,12 +249,13 @@ void Reporter::advance(Time now) {
 
 bool Reporter::send_if_due(Time now, Queue::iterator place) {
   Unanswered& entry = place->second;
-  if (now < entry.due) return false;
+  const auto error = guessed_.error_of(place->first);
+  if (now < entry.due || !error) return false;
   // Repeats cost a store that is out of reach nothing, and it must have them soon after its return.
   if (store_.stop_list().stale) entry.repeats = 0;
   entry.due = now + kRepeat.ceiling(entry.repeats++);
   // A store that is out of reach may hold the report for long, so it is given no proof of play.
-  store::SessionReport report = entry.report;
+  store::SessionReport report = redated(entry.report, *error);
   if (store_.stop_list().stale) report.presence.play.reset();
   ++counters_["reports_sent"];
   in_flight_[++sent_] = now;

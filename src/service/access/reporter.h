@@ -4,6 +4,7 @@
 #include <map>
 
 #include "service/access/boxes.h"
+#include "service/access/guessed_dates.h"
 #include "service/access/session.h"
 
 namespace kvod::access {
@@ -21,6 +22,10 @@ class Reporter {
   // a record with each message.
   store::SessionReport begin(const auth::Claim& claim, const Title& title,
                              const auth::Grant& grant) const;
+  // For a session whose grant this node has just dated.
+  void note_new(Time now, const Session& session);
+  // Corrects the session's grant and report, if the node's own clock dated them wrongly.
+  void correct_dates(Time now, Session& session);
   void follow(Time now, Session& session, const wire::Want& want) const;
   void keep_up(Time now, Session& session);
   // To a store that does not know of it yet, or was made anew.
@@ -57,6 +62,7 @@ class Reporter {
   using Queue = std::map<store::SessionName, Unanswered>;
 
   bool send_if_due(Time now, Queue::iterator place);
+  void check_guesses(Time now);
   void give_up_silent_guests(Time now);
   void answer_roll_call(Time now, const store::SessionReport& report, store::Date& answered_with);
   void answered(const store::SessionReport& told);
@@ -67,6 +73,7 @@ class Reporter {
   store::SessionStore& store_;
   const Boxes& boxes_;
   transport::Counters& counters_;
+  GuessedDates guessed_;
   Queue unanswered_;
   std::uint64_t sent_ = 0;
   std::map<std::uint64_t, Time> in_flight_;  // when each was sent, by its number

@@ -152,6 +152,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
       return turn_away(caller, want.session(), std::nullopt);
     }
     Session& session = open(now, caller, want, title, *accept);
+    if (!shown) reporter_.note_new(now, session);
     // One that has proof does not wait for this, but its close must find it on record.
     if (session.standing == Standing::kRebooted || session.stage == Stage::kTakingOver) {
       admission_.register_session(now, session);
@@ -438,6 +439,7 @@ void Sessions::take_answers(Time now) {
 }
 
 bool Sessions::stop_if_forbidden(Time now, Session& session) {
+  reporter_.correct_dates(now, session);
   const std::optional<Refusal> refusal = entitlement_.review(now, session, node_);
   if (refusal) stop(now, session, *refusal);
   return refusal.has_value();

@@ -53,7 +53,9 @@ void MemoryStore::Client::submit(Random& random, const Commit& commit, Done done
   });
 }
 
-std::optional<Date> MemoryStore::Client::agreed_date(Time now) const { return date_of(now); }
+std::optional<Date> MemoryStore::Client::agreed_date(Time now) const {
+  return knows_date ? std::optional(date_of(now)) : std::nullopt;
+}
 
 void MemoryStore::Client::recall(Viewing viewing, std::uint8_t screen,
                                  std::function<void(Time, const Recalled&)> done) {

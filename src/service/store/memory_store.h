@@ -69,7 +69,8 @@ class MemoryStore::Client final : public SessionStore {
   void report(const SessionReport& report, std::function<void(Time)> done) override;
   const StopList& stop_list() const override;
 
-  bool reachable = true;  // while false, this node's requests and answers are lost
+  bool knows_date = true;  // false in a node that has never reached the store
+  bool reachable = true;   // while false, this node's requests and answers are lost
 
  private:
   template <typename Commit, typename Done>

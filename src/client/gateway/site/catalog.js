@@ -40,6 +40,28 @@ function watch(title, frame) {
   showPage();
 }
 
+// A list or a history entry may be hours old. This is the film as the gateway has it now, if it does.
+async function refresh({ name, film }) {
+  const { titles } = await fetchJson('/api/titles', { q: name }, credential('token'));
+  return titles.find((title) => title.film === film);
+}
+
+async function watchLive(listed) {
+  const title = await refresh(listed) ?? { ...listed, recording: false };
+  if (player) return;
+  watch(title, title.recording ? title.frames - 1 : null);
+  if (!title.recording) showProblem('The programme is over, so it plays from where you left off.');
+}
+
+// The film's protection decides which player can show it.
+async function followProtection(entry) {
+  const reloaded = player;
+  const title = await refresh(entry.title).catch(() => null); // the player says what is wrong
+  if (player !== reloaded || !title || title.protected === entry.title.protected) return;
+  history.replaceState({ title, frame: null, rest: entry.rest && { state: 'paused', frame: null } }, '');
+  showPage();
+}
+
 // A title with no picture of its own gets a color.
 function poster({ name, poster: checksum, summary }) {
   const frame = html('div', { class: 'poster', title: summary });
@@ -63,7 +85,7 @@ function card(title) {
   const resume = html('button', { class: 'resume primary', title: 'From where you left off' }, 'Play');
   start.onclick = () => watch(title, 0);
   const live = html('button', { class: 'live' }, 'Live');
-  live.onclick = () => watch(title, title.frames - 1);
+  live.onclick = () => watchLive(title).catch((error) => showProblem(error.message));
   resume.onclick = () => watch(title, null);
   const picture = poster(title);
   picture.onclick = resume.onclick;
@@ -72,7 +94,7 @@ function card(title) {
 }
 
 // Returns a function that loads one part of the page, and tries again until the answer is the part or
-// a refusal. A later call, or a film, ends the tries of an earlier one.
+// the token is refused. A later call, or a film, ends the tries of an earlier one.
 function loader(load, show, showFailure) {
   let newest = 0;
   return async (...query) => {
@@ -85,7 +107,7 @@ function loader(load, show, showFailure) {
         return;
       } catch (error) {
         if (isWanted()) showFailure(error);
-        if (error.refused) return;
+        if (error.unauthorized) return;
       }
       await sleep(RETRY_MS * (0.5 + Math.random())); // or a gateway's pages would all come at once
     }
@@ -103,7 +125,7 @@ const search = loader(
     showProblem('');
   },
   (error) => {
-    if (error.refused) byId('films').replaceChildren();
+    if (error.refused) for (const id of ['films', 'total']) byId(id).replaceChildren();
     byId('sign-in').hidden = !error.unauthorized;
     showProblem(error.message);
   });
@@ -141,3 +163,4 @@ for (const way of document.querySelectorAll('#back, a[href="/"]')) {
 signInBy(byId('sign-in'), 'token', browse);
 window.onpopstate = () => showPage();
 showPage(history.state?.pass);
+if (player) followProtection(history.state);

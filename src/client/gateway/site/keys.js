@@ -21,9 +21,11 @@ export function listenToKeys(signal) {
   const listen = (type, listener) => document.addEventListener(type, listener, { signal });
   listen('pointerdown', ({ target }) => { clicked = target.closest('button, input, select'); });
   listen('click', () => clicked?.matches('select') || clicked?.blur()); // a list would close
+  listen('keyup', ({ key }) => key === 'Escape' && clicked?.blur()); // an open list keeps the keydown
   listen('change', () => clicked?.blur());
   listen('keydown', (event) => {
     const { key, target } = event;
+    if (key === 'Escape') target.blur();
     clicked = null;
     if (!BUTTONS[key] || event.ctrlKey || event.metaKey || event.altKey || keepsKey(target, key)) return;
     event.preventDefault();

@@ -59,7 +59,7 @@ export class Speaker {
   }
 
   unblock() {
-    if (this.blocked) this.context.resume();
+    if (this.blocked) this.context.resume().catch(() => {}); // the film may be closed first
   }
 
   close() {

@@ -34,7 +34,8 @@ export class Viewing {
     this.hangUp();
     Object.assign(this, { target: frame, next, resuming: resume, frozen: true, unsure: false });
     const { token, title, pass } = this;
-    this.link = new Link({ token, title: title.name, pass, frame: resume ? null : frame, reconnect: !this.pressed }, {
+    const { name, film } = title;
+    this.link = new Link({ token, title: name, film, pass, frame: resume ? null : frame, reconnect: !this.pressed }, {
       onFrame: (head, body) => this.frozen || this.projector.add(head, body),
       onSubtitles: (track, webvtt) => this.view.subtitles.add(track, webvtt),
       onNotice: (notice) => this.notice(notice),

@@ -51,7 +51,8 @@ struct Opening {
   std::string token;
   std::string title;
   std::optional<FrameIndex> frame;
-  std::string pass;  // of a page that connects again
+  std::string pass;     // of a page that connects again
+  nlohmann::json film;  // as `describe` gave it, if the page has had a description
   box::Opening cause = box::Opening::kChosen;
 };
 
@@ -62,6 +63,7 @@ std::optional<Opening> parse_opening(const std::string& text) {
   Opening opening{json["token"], json["title"]};
   if (json["frame"].is_number_integer()) opening.frame = json["frame"].get<FrameIndex>();
   if (json["pass"].is_string()) opening.pass = json["pass"];
+  opening.film = json["film"];
   if (json["reconnect"] == true) opening.cause = box::Opening::kReconnect;
   return opening;
 }
@@ -170,6 +172,9 @@ class Player final : public Outbox, public settop::Screen {
     const auto granted = goes_on ? auth::Grant::read(pass->grant) : std::nullopt;
     const std::optional<Title> listed =
         granted ? services_.library.find(granted->title) : services_.library.find(opening->title);
+    if (listed && !opening->film.is_null() && describe(*listed)["film"] != opening->film) {
+      return refuse("another film has this name now; choose yours from the list");
+    }
     if (listed && listed->protection) return refuse(Protection::kOnlyEncrypted);
 
     channel_->keep_open();

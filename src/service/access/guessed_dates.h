@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/core/time.h"
+#include "service/store/session_report.h"
+
+namespace kvod::access {
+
+// A node that has never reached the store dates its sessions by its own clock. That date names the
+// viewing record and decides when the record is erased, so it is checked against the store's first.
+class GuessedDates {
+ public:
+  // The session began just now, when the node's own clock said `guess`.
+  void add(Time now, const store::SessionName& name, store::Date guess);
+  // Checks the guesses against the store's date, and forgets them a while afterwards.
+  void check(Time now, store::Date agreed);
+  // What to add to the session's dates. Empty while that is not known.
+  std::optional<store::Date::duration> error_of(const store::SessionName& name) const;
+  bool empty() const { return guesses_.empty(); }
+
+ private:
+  struct Guess {
+    Time at;
+    store::Date date;
+    std::optional<store::Date::duration> error;
+  };
+
+  std::map<store::SessionName, Guess> guesses_;
+  Time checked_at_ = kNever;
+};
+
+store::SessionReport redated(store::SessionReport report, store::Date::duration error);
+
+}  // namespace kvod::access
