@@ -23,6 +23,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Start-over: titles that grow, and recording them](start-over.md)
 - [The recorder that hears most writes](whoever-hears-most-writes.md)
 - [An order never goes back](an-order-never-goes-back.md)
+- [A vote needs a seat](a-vote-needs-a-seat.md)
 - [An end is believed only as a recorded fact](an-end-is-a-recorded-fact.md)
 - [A slow feed is stretched](a-slow-feed-is-stretched.md)
 - [What to compare the headline with](baselines.md)

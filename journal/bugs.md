@@ -397,3 +397,8 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [Quotes and dashes in a package became control characters](bug-windows-quotes-in-a-package.md)
 - [A peer that woke from a pause gave up the seat of a playing screen](bug-woken-peer-unseats-a-screen.md)
 - [Of several retired titles with one name, any was taken](bug-wrong-retired-title.md)
+- [Recordings went to servers and recorders that were not there](bug-voters-that-were-assumed.md)
+- [Late disks turned a recording into slates, and lost ones stranded it](bug-late-and-lost-disks-of-a-recording.md)
+- [Feeds went unheard though they were there](bug-feeds-that-went-unheard.md)
+- [Restores, renames and commands at once undid orders](bug-orders-that-went-back.md)
+- [The recorder that heard less wrote the block](bug-the-recorder-that-heard-less-wrote.md)

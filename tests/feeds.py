@@ -40,13 +40,14 @@ def make_feed(folder: Path, seconds: int, coding: tuple[object, ...]) -> Path:
 
 @contextlib.contextmanager
 def on_air(film: Path, url: str, wraps_after_s: float,
-           under: Sequence[str] = ()) -> Iterator[subprocess.Popen[bytes]]:
-    """Sends to loopback alone."""
+           under: Sequence[str] = (),
+           interface: str = "127.0.0.1") -> Iterator[subprocess.Popen[bytes]]:
+    """Sends to this machine alone."""
     rtp = url.startswith("rtp")
     command = ["ffmpeg", "-v", "error", "-re", "-i", str(film), "-c", "copy",
                "-output_ts_offset", str(LAP_S - wraps_after_s),
                "-f", "rtp_mpegts" if rtp else "mpegts",
-               f"{url}?ttl=0&localaddr=127.0.0.1&pkt_size={1328 if rtp else 1316}"]
+               f"{url}?ttl=0&localaddr={interface}&pkt_size={1328 if rtp else 1316}"]
     with subprocess.Popen([*under, *command], stdin=subprocess.DEVNULL) as sender:
         try:
             yield sender

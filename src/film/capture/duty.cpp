@@ -18,8 +18,8 @@ bool names(const Order& order, std::uint32_t recorder) {
 }
 
 bool needs_a_take(const Order& order, Date now, bool has_heard) {
-  if (order.has_finished_ms() || order.called_off()) return false;
-  return order.has_format() || has_heard || needs_its_feed(order, now);
+  if (order.has_finished_ms()) return false;
+  return order.has_format() || has_heard || (!order.called_off() && needs_its_feed(order, now));
 }
 
 bool needs_its_feed(const Order& order, Date now) {
@@ -71,6 +71,16 @@ bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
     return count_the_deal();
   }
   return false;
+}
+
+bool note_holding(Order& order, std::uint32_t recorder, bool has_heard) {
+  auto& feeds = *order.mutable_feeds();
+  const auto own = std::ranges::find(feeds, recorder, &Order::Feed::recorder);
+  if (order.has_format() || own == feeds.end() || own->is_held() == has_heard) return false;
+  own->set_is_held(has_heard);
+  order.set_deals(order.deals() + 1);
+  if (has_heard) order.clear_called_off();
+  return true;
 }
 
 bool hand_over_vote(Order& stored, const Order& known, ServerId from, ServerId to,

@@ -25,6 +25,10 @@ using Reach = std::function<bool(const FeedUrl&)>;
 bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
                 const std::set<std::uint32_t>& absent, Date now);
 
+// Notes whether `recorder` holds some of a programme that has no format yet, so that nobody takes
+// its order for one that has recorded nothing. Returns whether the order has changed.
+bool note_holding(Order& order, std::uint32_t recorder, bool has_heard);
+
 // Gives one server's vote to another in `stored`, unless its voters are no longer those of `known`.
 // `drawn` is random, so that no two sets of voters have one term, even across a restore.
 bool hand_over_vote(Order& stored, const Order& known, ServerId from, ServerId to,

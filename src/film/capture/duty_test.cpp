@@ -34,6 +34,25 @@ TEST(Duty, RecordersSwapFeedsThatOnlyTheOtherCanHear) {
   EXPECT_THAT(lacking_recorders(order, {}, kNow), testing::IsEmpty());
 }
 
+TEST(Duty, AWaitingOrderGoesToNoRecorderThatCannotHearIt) {
+  Order order = order_of_a_minute();
+  EXPECT_FALSE(deal_again(order, 2, [](const FeedUrl&) { return false; }, {0}, after(kNow, -3600)));
+}
+
+TEST(Duty, WhatARecorderHoldsOutweighsACallOffUntilThatRecorderRestarts) {
+  const Date later = after(kNow, 600);
+  Order called_off = order_of_a_minute();
+  called_off.set_called_off(true);
+  EXPECT_FALSE(needs_a_take(called_off, kNow, false));
+  EXPECT_TRUE(needs_a_take(called_off, later, true));
+  Order order = called_off;
+  EXPECT_TRUE(note_holding(order, 1, true));
+  merge(called_off, order);
+  EXPECT_EQ(stage_of(order, later), Stage::kHeld);
+  EXPECT_TRUE(note_holding(order, 1, false));
+  EXPECT_EQ(stage_of(order, later), Stage::kMissed);
+}
+
 TEST(Duty, AFeedIsLetGoSoonAfterAnEndThatIsSureAndLaterAfterOneThatMayHaveMoved) {
   Order order = order_of_a_minute();
   EXPECT_TRUE(needs_its_feed(order, after(kNow, 90)));

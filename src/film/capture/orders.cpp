@@ -29,20 +29,25 @@ bool is_sound(const Format& format, const Order& order) {
          std::abs(format.live_since_ms() - order.from_ms()) <= 2000 * ingest::kLongestFilm;
 }
 
+bool is_held(const Order& order) {
+  return std::ranges::any_of(order.feeds(), &Order::Feed::is_held);
+}
+
 }  // namespace
 
 Stage stage_of(const Order& order, Date now) {
   const bool is_over = now >= date_of_ms(order.until_ms());
   if (order.has_finished_ms()) return Stage::kRecorded;
   if (order.has_format()) return is_over ? Stage::kFinishing : Stage::kRecording;
+  if (is_held(order)) return Stage::kHeld;
   if (order.called_off()) return Stage::kCalledOff;
   if (is_over) return Stage::kMissed;
   return now < date_of_ms(order.from_ms()) ? Stage::kWaiting : Stage::kNoFeed;
 }
 
 std::string_view name_of(Stage stage) {
-  constexpr std::array kNames{"waiting",   "no feed",  "missed",    "recording",
-                              "finishing", "recorded", "called off"};
+  constexpr std::array kNames{"waiting",   "no feed",  "missed",     "recording",
+                              "finishing", "recorded", "called off", "held"};
   return kNames.at(raw(stage));
 }
 
@@ -65,7 +70,6 @@ void merge(const Order& other, Order& order) {
     *order.mutable_format() = other.format();
     *order.mutable_voters() = other.voters();
   }
-  order.set_called_off((order.called_off() || other.called_off()) && !order.has_format());
   if (other.term() > order.term()) {
     order.set_term(other.term());
     *order.mutable_voters() = other.voters();
@@ -74,6 +78,9 @@ void merge(const Order& other, Order& order) {
     order.set_deals(other.deals());
     *order.mutable_feeds() = other.feeds();
   }
+  // What a recorder has heard cannot be had again, so that outweighs a call-off.
+  order.set_called_off((order.called_off() || other.called_off()) && !order.has_format() &&
+                       !is_held(order));
   order.set_disks_gone_ms(std::max(order.disks_gone_ms(), other.disks_gone_ms()));
   order.set_lost_blocks(std::max(order.lost_blocks(), other.lost_blocks()));
   const auto age = [](const Order& copy) {

@@ -23,6 +23,7 @@ enum class Stage : std::uint8_t {
   kFinishing,  // it is over, and is being made an ordinary title
   kRecorded,
   kCalledOff,
+  kHeld,  // in a recorder's memory, until enough servers answer
 };
 Stage stage_of(const Order& order, Date now);
 std::string_view name_of(Stage stage);

@@ -41,5 +41,13 @@ TEST(Ports, OrdersShareAUnicastPortAndTheLastFreesIt) {
   EXPECT_NO_THROW(Tap(another_process, own_url()));
 }
 
+TEST(Ports, ATapCountsWhatItsReaderWasTooSlowFor) {
+  Ports ports(0);
+  Tap tap(ports, own_url());
+  const Bytes megabyte(1 << 20);
+  for (int count = 0; count < 70; ++count) tap.deliver(0, megabyte);
+  EXPECT_EQ(tap.dropped(), 6);
+}
+
 }  // namespace
 }  // namespace kvod::capture

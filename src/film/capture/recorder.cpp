@@ -81,8 +81,9 @@ void Recorder::read(Orders& stored) {
   for (const auto& each : all) {
     const std::uint64_t id = each.first;
     std::optional<Order> order = each.second;
-    const auto take_a_place = [&](Order& copy) {
-      return deal_again(copy, site_.recorder, is_within_reach, absent, site_.date());
+    const auto take_a_place = [&, known = find(id)](Order& copy) {
+      return note_holding(copy, site_.recorder, known && known->has_heard()) ||
+             deal_again(copy, site_.recorder, is_within_reach, absent, site_.date());
     };
     const std::string failure = failure_of([&] {
       if (!order && !unreadable.empty()) return;  // it may be this one
@@ -197,8 +198,8 @@ void Recorder::take_up() {
   std::vector<std::shared_ptr<Take>> ended;  // outlive the lock, since a take is slow to end
   const std::scoped_lock lock(mutex_);
   for (auto& [id, job] : jobs_) {
-    const bool has_heard = job.take && job.take->figures().has_heard;
-    if (!names(job.order, site_.recorder) || !needs_a_take(job.order, site_.date(), has_heard)) {
+    if (!names(job.order, site_.recorder) ||
+        !needs_a_take(job.order, site_.date(), job.has_heard())) {
       if (job.take) ended.push_back(std::move(job.take));
     } else if (job.take) {
       job.take->amend(job.order, servers_);

@@ -30,6 +30,8 @@ class Recorder {
     std::string why_unlisted;
     std::string why_unfinished;
     Time tend_at;
+
+    bool has_heard() const { return take && take->figures().has_heard; }
   };
 
   void follow(Orders& stored);
