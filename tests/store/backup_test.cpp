@@ -34,11 +34,12 @@ std::string text_of(const fs::path& file) {
   return {std::istreambuf_iterator<char>(in), {}};
 }
 
-// Every entry, with titles as this version writes them.
+// Every entry but the file's origin, with titles as this version writes them.
 Entries contents_of(const fs::path& file) {
   Entries entries;
   read_archive(file,
                [&](const std::string& key, const std::string& value) { entries[key] = value; });
+  for (const auto key : {keys::kStoreName, keys::kBackedUp}) entries.erase(std::string(key));
   upgrade_titles(entries, TitleSource::kCopy, {});
   return entries;
 }
@@ -94,6 +95,29 @@ TEST_F(Backup, RestoresWholeIntoAnEmptyStoreAndNoOther) {
   EXPECT_THAT(kvod(fresh, {"restore", file_}, 1), HasSubstr("not empty"));
 }
 
+TEST_F(Backup, OfAnotherStoreIsReplacedOnlyOnceItOrALaterOneIsRestored) {
+  const fs::path earlier = store_.scratch("thursday.backup");
+  const fs::path later = store_.scratch("saturday.backup");
+  for (const fs::path& file : {earlier, file_, later}) {
+    client_.commit({put(std::string(keys::kCaptures) + file.stem().string(), "an order")});
+    back_up(store_.config(), file);
+    back_up(store_.config(), file);
+  }
+  RealStore fresh(1);
+  fresh.start_all();
+  EXPECT_THAT(kvod(fresh, {"backup", file_}, 1), HasSubstr("never restored"));
+  restore(fresh.config(), file_);
+  EXPECT_THAT(kvod(fresh, {"backup", later}, 1), HasSubstr("never restored"));
+  for (const fs::path& file : {earlier, file_, file_}) kvod(fresh, {"backup", file});
+}
+
+TEST_F(Backup, IsRefusedWhileNodesRememberOnlyPurgesThatTheStoreLacks) {
+  make_offer(client_, "server:0", {{keys::purged(TitleId{7}), encode(TitleId{7})}});
+  EXPECT_THAT(kvod(store_, {"backup", file_}, 1), HasSubstr("lost its catalog"));
+  restore_from_nodes(store_.config(), {});
+  kvod(store_, {"backup", file_});
+}
+
 TEST_F(Backup, SixThousandOfTheLargestTitlesComeBackFromTheFileAndFromTheNodes) {
   std::mt19937_64 dice(1);
   std::string poster(150'000, '\0');  // as noise comes out, at the largest size
@@ -146,7 +170,7 @@ TEST_F(Backup, IsOfOneInstantWhileTheStoreChanges) {
     EXPECT_EQ(back_up(store_.config(), file_).positions, 50);
   }
   std::set<std::string> values;
-  read_archive(file_, [&](const auto&, const std::string& value) { values.insert(value); });
+  for (const auto& [key, value] : contents_of(file_)) values.insert(value);
   EXPECT_THAT(values, SizeIs(1));
 }
 

@@ -98,6 +98,7 @@ void Recorder::read(Orders& stored) {
     const std::scoped_lock lock(mutex_);
     Job& job = jobs_[id];
     job.why_unfollowed = failure;
+    store_name_ = store_name;
     if (each.second) job.last_in = store_name;
     if (order) {
       merge(job.order, *order);
@@ -284,6 +285,11 @@ Recorder::Status Recorder::status() const {
           fmt::format(
               "\"{}\" lacks recorder:{}, which {}, and no other can take its feed", name, recorder,
               absent_.contains(recorder) ? "is away" : "has no address for " + feed->url()));
+    }
+    if (job.last_in != store_name_) {
+      add("catalog_lost", fmt::format("remembers an order for \"{}\" that the store has lost, and "
+                                      "puts it back after `kvod restore`",
+                                      name));
     }
     if (!job.why_unfollowed.empty()) {
       add("recording_failed",

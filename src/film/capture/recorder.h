@@ -53,8 +53,9 @@ class Recorder {
   Attendance attendance_{site_};  // like the next two, only for following
   Time recall_at_;
   Time read_servers_at_;
-  mutable std::mutex mutex_;  // guards the next five
+  mutable std::mutex mutex_;  // guards the next six
   bool has_read_orders_ = false;
+  std::string store_name_;
   std::string unreadable_;
   std::map<std::uint64_t, Job> jobs_;
   ServerAddresses servers_ = site_.in_file.servers;  // as the store last gave each

@@ -11,6 +11,7 @@
 #include "service/store/backup/offers.h"
 #include "service/store/backup/stored_catalog.h"
 #include "service/store/etcd/client.h"
+#include "service/store/etcd/store_name.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/pack.h"
 #include "service/store/sessions/stored_orders.h"
@@ -24,11 +25,16 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPatience = std::chrono::seconds(15);
 
+// A backup of 5.0.0 or later begins with the name of its store, and its own date.
+bool is_of_the_origin(const std::string& key) {
+  return key == keys::kStoreName || key == keys::kBackedUp;
+}
+
 // The catalog is merged with what is newer. Whatever else a backup holds is put back as it is.
 bool is_of_the_catalog(const std::string& key) {
   return !key.starts_with(keys::kViewings) && !key.starts_with(keys::kRecords) &&
          !key.starts_with(keys::kOrders) && !key.starts_with(keys::kAttached) &&
-         !key.starts_with(keys::kCaptures);
+         !key.starts_with(keys::kCaptures) && !is_of_the_origin(key);
 }
 
 // Takes entries in the order of a backup, where a pack comes after the keys that hide parts of it.
@@ -66,6 +72,8 @@ class Tally {
       decode_at(key, value, decode_report);
     } else if (key.starts_with(keys::kAttached)) {
       decode_at(key, value, decode_attachment);
+    } else if (key == keys::kBackedUp) {
+      decode_at(key, value, decode_date);
     } else if (is_of_the_catalog(key)) {
       contents_.titles += CatalogState::of_copy({{key, value}}).titles().size();
     }
@@ -159,6 +167,7 @@ Restored restore_catalog(Client& client, CatalogState catalog,
   return restored;
 }
 
+// By this a store knows the backups that it made without an origin.
 std::string note_of_backup(const std::string& digest) {
   return fmt::format("{}{:02x}", keys::kRebuilt, fmt::join(std::as_bytes(std::span(digest)), ""));
 }
@@ -174,19 +183,27 @@ bool has_places_after(Date date, const fs::path& file, Client& client) {
   return tally_of(file, std::move(forgotten)).latest() > date;
 }
 
+bool has_restored_up_to(Date date, Client& client) {
+  const std::optional<Entry> restored = client.read(keys::kBackedUp);
+  return restored && decode_date(restored->value) >= date;
+}
+
 // With every node off, nothing else shows that the store has lost its data. A damaged file has no
 // claim to stay.
 void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
   const CatalogState stored = read_catalog(client);
   Entries saved;
-  bool has_subscribers = false;
+  Entries origin;
+  bool has_more_than_titles = false;
   std::string digest;
   try {
     digest = read_archive(file, [&](const std::string& key, const std::string& value) {
       if (is_of_the_catalog(key)) {
         saved.emplace(key, value);
+      } else if (is_of_the_origin(key)) {
+        origin.emplace(key, value);
       } else if (!key.starts_with(keys::kAttached)) {
-        has_subscribers = true;
+        has_more_than_titles = true;
       }
     });
   } catch (const Error&) {
@@ -197,7 +214,9 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
         "{} has {} titles that the store lacks or has out of date: restore it, or name a new file",
         file.string(), lost);
   }
-  if (!has_subscribers || client.read(note_of_backup(digest))) return;
+  const bool is_of_this_store = origin[std::string(keys::kStoreName)] == name_of_store(client) ||
+                                client.read(note_of_backup(digest));
+  if (!has_more_than_titles || is_of_this_store) return;
   if (client.read(keys::kRebuilt)) {
     throw Error(
         "{} has positions or records that `restore --from-nodes` did not bring back: empty the "
@@ -209,6 +228,13 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
     throw Error(
         "{} has later places than the backup that was restored: name a new file or, if they are "
         "wanted, empty the store and restore it",
+        file.string());
+  }
+  const auto made = origin.find(std::string(keys::kBackedUp));
+  if (made != origin.end() && !has_restored_up_to(decode_date(made->second), client)) {
+    throw Error(
+        "{} has places, records or orders of another store, which were never restored into this "
+        "one: name a new file or, if they are wanted, empty the store and restore it",
         file.string());
   }
 }
@@ -229,9 +255,12 @@ void claim(Client& client, const std::string& digest) {
 BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   Client client(config, kPatience);
   ArchiveWriter archive(file);
+  const std::string name = name_of_store(client);
   require_whole_catalog(client);
   refuse_to_replace_a_newer(file, client);
   const Client::Committed start = client.commit({get(one_key(keys::kRestoring))});
+  archive.add(keys::kStoreName, name);
+  archive.add(keys::kBackedUp, encode(date_now()));
 
   Tally tally;
   std::int64_t revision = start.revision;
@@ -250,11 +279,8 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::attached_in(slice)));
   // Again, since the store may have been lost meanwhile.
   require_whole_catalog(client);
+  if (name_of_store(client) != name) throw Error("the store was made anew during the backup");
   archive.finish();
-  if (client.read(keys::kRebuilt) || client.read(keys::kRestored)) {
-    client.commit(
-        {put(note_of_backup(read_archive(file, [](const auto&, const auto&) {})), "yes")});
-  }
   return tally.contents();
 }
 
@@ -273,6 +299,7 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   Batches& rest = run.writes();
   Entries catalog;
   read_archive(file, [&](const std::string& key, const std::string& value) {
+    if (key == keys::kStoreName) return;  // nodes tell a new store by its own
     if (key.starts_with(keys::kOrders)) {
       merge_orders(client, SubscriberId{keys::id_in(key)}, decode_orders(value));
     } else if (keys::is_pack(key)) {

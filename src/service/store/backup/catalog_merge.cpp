@@ -68,8 +68,9 @@ std::map<TitleId, Title> CatalogState::titles() const {
 }
 
 std::size_t CatalogState::lead_over(const CatalogState& other) const {
+  const std::map<TitleId, Title> listed = other.titles();
   std::size_t lead = std::ranges::count_if(
-      other.titles(), [this](const auto& each) { return purged.contains(each.first); });
+      purged, [&](TitleId id) { return listed.contains(id) || !other.purged.contains(id); });
   for (auto [key, film] : films) {
     film.drop_editions(purged);
     film.drop_editions(other.purged);

@@ -99,10 +99,13 @@ void DirectoryMemory::learn(std::vector<Entry>& changes) {
   }
 }
 
+// Once the last title is purged, only the purges show that the store was lost.
 std::size_t DirectoryMemory::lead() const {
-  return listed_though_purged_.size() + std::ranges::count_if(unlisted_, [](const auto& entry) {
-           return entry.first.starts_with(keys::kFilms);
-         });
+  const auto lost = [this](std::string_view prefix) -> std::size_t {
+    return std::ranges::count_if(
+        unlisted_, [&](const auto& entry) { return entry.first.starts_with(prefix); });
+  };
+  return lost(keys::kFilms) + std::max(lost(keys::kPurged), listed_though_purged_.size());
 }
 
 }  // namespace kvod::store

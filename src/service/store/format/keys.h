@@ -45,10 +45,11 @@ inline constexpr std::string_view kOffers = "offer/";  // titles that nodes know
 inline constexpr std::string_view kHeard = "heard/";   // nodes that have made their offers
 inline constexpr std::string_view kUnheard =
     "unheard";  // a restore awaits a node, unless one is heard
-// The catalog came back without the positions. Under it lie the digests of the backups made since.
+// The catalog came back without the positions. Under it 4.0.0 noted the backups made since.
 inline constexpr std::string_view kRebuilt = "rebuilt/";
-// The latest place in the backup that was restored. Later backups are noted under kRebuilt too.
+// The latest place in the backup that was restored.
 inline constexpr std::string_view kRestored = "restored";
+inline constexpr std::string_view kBackedUp = "backed-up";     // when that backup was made
 inline constexpr std::string_view kPopularity = "popularity";  // what belongs on flash
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";
