@@ -11,4 +11,4 @@ Another cure was built too, and passed the tester's script: `stop` marked the or
 
 **Limit.** Recorders keep this in memory, so one of them must run from the loss until the restore. `restore` does not list the orders that they then change.
 
-**Test.** `test_a_restore_keeps_the_correction_of_an_order_and_not_the_mistake`.
+**Test.** `test_a_restore_undoes_neither_a_finished_order_nor_a_correction`.

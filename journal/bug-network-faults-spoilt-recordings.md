@@ -10,6 +10,8 @@
 A break is now also made when only the pictures stop, and when a recorded PID leaves the table. Pictures that a break forces out are provisional: a block waits on them as on missing ones, and the reel takes them back if the feed goes on, so B-frames keep their order.
 Holding an unfinished picture back would be simpler, and was not built: nothing marks a picture's end, so each dropout would lose its last one.
 
+A later tester, also a model, found that a pause of the recorder for 0.6 s put pictures out of order. Since orders had come to share a socket, the wait for a datagram ran out before the socket's thread had woken. That still makes a break, which the reel now takes back like any other.
+
 **Cost.** A datagram of RTP that is truly lost holds that recorder up for 0.2 s. After a break, up to two groups are decoded again. A loss of exactly 16 packets of a PID still shows only if the decoder reports it.
 
 **Test.** `Sequencer.*`, and `AFeed.WhosePacketsComeTwiceIsFlawless` with the five tests that follow it in `cutter_test.cpp`.

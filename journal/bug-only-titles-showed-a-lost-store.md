@@ -11,4 +11,4 @@ Comparing each kind of entry with the store was not built: records expire and or
 
 **Cost.** Earlier releases cannot read the new files. A file of an earlier release has no origin, and is judged by its titles, purges and places alone.
 
-**Test.** `Backup.OfAnotherStoreIsReplacedOnlyOnceItOrALaterOneIsRestored`, `Backup.IsRefusedWhileNodesRememberOnlyPurgesThatTheStoreLacks`, and for `status`, `test_a_restore_keeps_the_correction_of_an_order_and_not_the_mistake`.
+**Test.** `Backup.OfAnotherStoreIsReplacedOnlyOnceItOrALaterOneIsRestored`, `Backup.IsRefusedWhileNodesRememberOnlyPurgesThatTheStoreLacks`, and for `status`, `test_status_fails_on_a_lost_store_that_had_only_an_order`.

@@ -67,32 +67,22 @@ def test_a_backup_from_before_the_start_and_an_extension_undoes_neither(cluster,
     assert_it_becomes_a_whole_film(cluster)
 
 
-def test_a_restore_keeps_the_correction_of_an_order_and_not_the_mistake(cluster, tmp_path):
+def test_status_fails_on_a_lost_store_that_had_only_an_order(cluster):
     def miss_the_store():
         nodes = json.loads(cluster.kvod("status", "--json", expect=None).stdout)["nodes"]
         return {node["node"] for node in nodes for trouble in node.get("troubles", [])
                 if trouble["kind"] == "catalog_lost"}
 
-    def give(port):
-        cluster.kvod("capture", f"udp://239.1.1.1:{port}", "--name", TITLE,
-                     "--from", "2099-01-01T20:00:00Z")
-
-    def orders():
-        return cluster.kvod("capture", "list", "--json").stdout
-
-    give(5000)
-    cluster.kvod("backup", tmp_path / "backup")
-    cluster.kvod("capture", "stop", TITLE)
-    give(5002)
+    cluster.kvod("capture", "udp://239.1.1.1:5000", "--name", TITLE, "--from", "2099-01-01")
     # A recorder is healthy only once it has read the orders.
     cluster.switch_off("recorder:0")
     cluster.switch_on("recorder:0")
     cluster.wait_until_healthy()
     cluster.empty_the_store()
     wait_until(lambda: "recorder:0" in miss_the_store())
-    cluster.kvod("restore", tmp_path / "backup")
+    cluster.kvod("restore", "--from-nodes")
     wait_until(lambda: not miss_the_store())
-    wait_until(lambda: ":5002" in orders() and ":5000" not in orders())
+    assert "239.1.1.1" in cluster.kvod("capture", "list", "--json").stdout
 
 
 def test_an_order_outlasts_the_store_and_both_recorders_with_no_backup(cluster, feed):
