@@ -127,6 +127,13 @@ TEST_F(Decisions, AnOlderRevisionProtectsNothing) {
   EXPECT_FALSE(ingest({"a", 1, dune(1, "Encryption")}).film.protection.value);
 }
 
+TEST_F(Decisions, UnprotectAnswersThePackageOfAFilmOfTheFourthRelease) {
+  const FilmKey key = ingest({"a", 1, dune(1, "Encryption")}).film.key;
+  amend(key, [](Film& film) { film.answered.value.demand.reset(); });
+  unprotect(key);
+  EXPECT_FALSE(ingest({"a", 1, dune(2, "Encryption")}).film.protection.value);
+}
+
 TEST_F(Decisions, ARepeatOfProtectDoesNotUndoUnprotect) {
   const Options protect{.replace = true, .protect = Protect::kWithAnyKeys};
   unprotect(ingest({"a", 1}, protect).film.key);
@@ -277,6 +284,17 @@ TEST(Remake, IsRefusedIfItLosesSoundThatTheFourthReleaseWasToldOf) {
   EXPECT_THROW(require_same_sound(old, remade), Error);
   remade.provenance = store::Provenance{.options = {.sound = {"1,2", "3,4"}}};
   EXPECT_NO_THROW(require_same_sound(old, remade));
+}
+
+TEST(Remake, IsRefusedIfATrackOfTheFourthReleaseWouldGetOtherChannels) {
+  const store::Edition old{.audio_tracks = {"und"},
+                           .audio_traits = {{.channels = 1}},
+                           .master = 1,
+                           .ingest_revision = 2};
+  store::Edition remade = old;
+  EXPECT_NO_THROW(require_same_sound(old, remade));
+  remade.audio_traits[0].channels = 2;
+  EXPECT_THROW(require_same_sound(old, remade), Error);
 }
 
 }  // namespace

@@ -67,6 +67,24 @@ bool has_rolled_back_remake(const store::Film& film, store::MasterHash master) {
   });
 }
 
+// A track that is now encoded otherwise may rightly have been mixed down.
+bool has_same_tracks(const Edition& old, const Edition& remade) {
+  const auto is_alike = [](const AudioTraits& before, const AudioTraits& after) {
+    return before.channels == 0 || before.codec != after.codec || before.channels == after.channels;
+  };
+  return old.audio_tracks == remade.audio_tracks &&
+         (old.audio_traits.empty() ||
+          std::ranges::equal(old.audio_traits, remade.audio_traits, is_alike));
+}
+
+std::string list_tracks(const Edition& edition) {
+  std::vector<std::string> tracks = edition.audio_tracks;
+  for (std::size_t each = 0; each < std::min(tracks.size(), edition.audio_traits.size()); ++each) {
+    tracks[each] += fmt::format(" in {} channel(s)", edition.audio_traits[each].channels);
+  }
+  return fmt::to_string(fmt::join(tracks, ", "));
+}
+
 bool plays_everywhere(const store::Asset& asset, const Limits& limits) {
   return VideoSupport{}.lacks_for(asset.video).empty() &&
          asset.rate_kbps <= std::ceil(limits.stream_kbps);
@@ -155,10 +173,10 @@ Limits limits_for(Limits limits, const MasterOptions& options, const Edition* ol
 void require_same_sound(const Edition& old, const Edition& remade) {
   constexpr std::uint32_t kFirstRevisionWithOptions = 2;
   if (old.provenance || old.ingest_revision < kFirstRevisionWithOptions) return;
-  if (!old.is_from(remade.master) || old.audio_tracks == remade.audio_tracks) return;
+  if (!old.is_from(remade.master) || has_same_tracks(old, remade)) return;
   if (remade.provenance && !remade.provenance->options.sound.empty()) return;
   throw Error("its sound tracks were [{}], and would now be [{}]: give --sound for each track",
-              fmt::join(old.audio_tracks, ", "), fmt::join(remade.audio_tracks, ", "));
+              list_tracks(old), list_tracks(remade));
 }
 
 }  // namespace kvod::ingest

@@ -111,10 +111,11 @@ std::vector<std::string> apply_terms(const GuideEntry& guide, const ProtectionOr
   return notes;
 }
 
-// The operator's word also answers a package that an earlier release took without reading its call.
+// The operator's word also answers a package that an earlier release took without noting its call.
 void set_protection(store::Film& film, const std::optional<Protection>& protection) {
   film.protection.set(protection);
-  if (film.delivered.value.record == store::Delivered::Record::kWhole) return;
+  const bool is_call_known = film.answered.value.demand.has_value();
+  if (film.delivered.value.record == store::Delivered::Record::kWhole && is_call_known) return;
   film.answered.set({Demand::kOutputProtection, film.answered.value.protect_option});
 }
 

@@ -124,9 +124,7 @@ std::string failure_of(int drawn, int seed) {
 }
 
 // Flights and fetches keep all three servers at the limit of their processors.
-TEST(SaturatedServer, AllSettleSoonAfterASlowSpell) {
-  EXPECT_EQ(failure_of(24, 103), "");
-}
+TEST(SaturatedServer, AllSettleSoonAfterASlowSpell) { EXPECT_EQ(failure_of(24, 103), ""); }
 
 // In these, one of three servers came out of a slow spell with more streams than it could send.
 TEST(SaturatedServer, ShedsStreamsToItsPeers) {
