@@ -129,7 +129,7 @@ TEST_F(Decisions, AnOlderRevisionProtectsNothing) {
 
 TEST_F(Decisions, UnprotectAnswersThePackageOfAFilmOfTheFourthRelease) {
   const FilmKey key = ingest({"a", 1, dune(1, "Encryption")}).film.key;
-  amend(key, [](Film& film) { film.answered.value.demand.reset(); });
+  state.films.at(key).answered.value.demand.reset();
   unprotect(key);
   EXPECT_FALSE(ingest({"a", 1, dune(2, "Encryption")}).film.protection.value);
 }
