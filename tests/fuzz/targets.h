@@ -19,6 +19,7 @@ bool mangled_relay_traffic(Dice& dice);
 
 bool asset_file(Dice& dice);
 bool transport_stream(Dice& dice);
+bool live_feed(Dice& dice);
 bool master_header(Dice& dice);
 bool closed_captions(Dice& dice);
 bool ladder_option(Dice& dice);
@@ -48,6 +49,7 @@ inline constexpr std::array kTargets{
     Target{"mangled_relay_traffic", mangled_relay_traffic, 300},
     Target{"asset_file", asset_file, 3000},
     Target{"transport_stream", transport_stream, 1500},
+    Target{"live_feed", live_feed, 500},
     Target{"master_header", master_header, 20'000},
     Target{"closed_captions", closed_captions, 2000},
     Target{"ladder_option", ladder_option, 10'000},

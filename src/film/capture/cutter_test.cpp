@@ -299,6 +299,20 @@ TEST_P(AFeed, WhoseCaptionsBeginLateHasThemFoundInItsBlocks) {
   EXPECT_EQ(recording.captions.services().cea608, 1);
 }
 
+TEST_P(AFeed, WhoseEncoderChangesAtTheStartHasTheNewOnesFormat) {
+  Feed feed = steady_feed(GetParam(), to_ticks(500));
+  feed.resize(20);
+  for (Burst& burst : feed) burst.at -= 0.8;
+  const auto clock_of = [](int number) { return to_ticks(10 + number / 30.0); };
+  int sent = 0;
+  for (const Burst& burst : make_feed(GetParam(), clock_of, {.rate = {30, 1}})) {
+    feed.push_back({sent++ / 30.0, burst.bytes});
+  }
+  const Recording recording = record({feed}, 4);
+  EXPECT_EQ(recording.format.rate_num(), 30);
+  EXPECT_EQ(recording.pictures, numbers(0, static_cast<int>(recording.pictures.size())));
+}
+
 INSTANTIATE_TEST_SUITE_P(Groups, AFeed, testing::Values(12, 40));
 
 }  // namespace

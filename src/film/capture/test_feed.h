@@ -248,7 +248,7 @@ class Ear {
  public:
   explicit Ear(const Feed& feed) {
     constexpr Seconds kSilence = 0.5;
-    Seconds now = 0;
+    Seconds now = std::min(0.0, feed.front().at);
     std::size_t next = 0;
     ByteView unread;
     FeedReader reader(

@@ -25,19 +25,46 @@ constexpr Seconds kEnoughForARate = 2.05;
 struct Opening {
   ingest::Stream stream;
   std::map<std::int64_t, Ticks> times;  // of each picture, by the number of its packet
+  std::optional<Stamp> changeover;      // the first picture, if another encoder's came before it
 
   Seconds length() const { return stream.stamps.empty() ? 0 : stream.stamps.back().time; }
 };
 
-// A reel of its own decodes them, and keeps none, since seconds of pictures take much memory.
-Opening survey(std::span<const FeedPacket> packets) {
+// What shows whether two pictures may be from one encoder.
+struct Origin {
+  Stamp stamp;
+  std::tuple<AVCodecID, int, int> coding;
+
+  explicit Origin(const Picture& picture)
+      : stamp(picture.stamp), coding(picture.codec, picture.frame->width, picture.frame->height) {}
+
+  bool goes_on_in(const Origin& next) const {
+    constexpr Seconds kMostJitter = 1;
+    const Seconds step = seconds_of(ticks_between(stamp.pts, next.stamp.pts));
+    const Seconds wait = to_seconds(next.stamp.arrival - stamp.arrival);
+    return coding == next.coding && step > std::min(wait, 0.0) - kMostJitter &&
+           step < std::max(wait, 0.0) + kMostJitter;
+  }
+};
+
+// The programme before may have had an encoder of its own, which stops at about `from`.
+// A reel of its own decodes the pictures, and keeps none, since seconds of pictures take much
+// memory.
+Opening survey(std::span<const FeedPacket> packets, Origin last, Date from) {
   constexpr std::size_t kMostPictures = 600;
   PictureReel reel;
   for (const FeedPacket& packet : packets) reel.add(packet);
   Opening opening;
   ingest::Stream& stream = opening.stream;
   std::optional<Ticks> first;
+  const bool began_earlier = last.stamp.arrival < from;
   reel.drop_while([&](const Picture& picture) {
+    const Origin before = std::exchange(last, Origin(picture));
+    if (began_earlier && before.stamp.arrival < after(from, kMostBeforeTheStart) &&
+        !before.goes_on_in(last)) {
+      opening = {.changeover = picture.stamp};
+      first.reset();
+    }
     first = first.value_or(picture.stamp.pts);
     opening.times[picture.number] = picture.stamp.pts;
     stream.pictures.captions.add(stream.stamps.size(), ingest::captions_of(*picture.frame));
@@ -125,7 +152,16 @@ std::optional<Format> find_format(PictureReel& reel, const Backlog& sound, Date 
   if (packets.empty() || packets.back().arrival < after(first_arrival, kSurveyed)) {
     return std::nullopt;
   }
-  Opening opening = survey(packets);
+  Opening opening = survey(packets, Origin(reel.first(1).front()), from);
+  if (const std::optional<Stamp> start = opening.changeover;
+      start && start->arrival > first_arrival) {
+    reel.drop_while([start = *start](const Picture& picture) {
+      return picture.stamp.arrival <= start.arrival && picture.stamp.pts != start.pts;
+    });
+    if (reel.first(1).empty() || reel.first(1).front().stamp.arrival > first_arrival) {
+      return find_format(reel, sound, from, stream_kbps);
+    }
+  }
   if (opening.stream.stamps.size() < kPicturesForARate ||
       (opening.length() < kEnoughForARate &&
        packets.back().arrival < after(first_arrival, 2 * kSurveyed))) {
