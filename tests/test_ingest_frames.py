@@ -172,6 +172,23 @@ def test_hdr_has_one_curve_whatever_the_peaks_of_its_reels(bench):
     assert len(levels) == 30 and 160 < min(levels) and max(levels) <= min(levels) + 1
 
 
+def slates_of(film):
+    """The slate is dark grey above its words, where a counter is black or white."""
+    return [all(10 < level < 28 for level in picture[:16]) and max(picture[32:48]) > 40
+            for picture in greys(film, 16, 5)]
+
+
+@pytest.mark.parametrize("choices", [[], ["--gaps", "hide"]])
+def test_a_brief_loss_is_shown_as_missing_unless_it_is_to_be_hidden(bench, choices):
+    film = damaged(bench / "a.ts", 8, 0.5, 0.53, b"", "-g", 1)
+    held = bench.ingest(film, *choices)
+    slates = slates_of(held)
+    lost = [at for at, number in enumerate(numbers(held)) if number != at or slates[at]]
+    assert 3 < len(lost) < 12 and bench.named("pictures are missing")
+    # The first of them may only be damaged.
+    assert [at for at in lost if slates[at]] in ([[]] if choices else [lost, lost[1:]])
+
+
 def damaged(path, seconds, first, last, fill, *options):
     """A counter that has lost its bytes between those shares."""
     data = make(path, *counter(seconds, more=",noise=alls=9:allf=t", size="160x96"),
@@ -190,9 +207,7 @@ def test_missing_pictures_are_refused_or_shown_as_missing(bench, name, seconds, 
     film = damaged(bench / name, seconds, 0.3, 0.61, fill, *options)
     assert "pictures are missing" in (said := bench.refusal(film)) and "--gaps mark" in said
     held = bench.ingest(film, "--gaps", "mark")
-    # The slate is dark grey above its words, where a counter is black or white.
-    slates = [all(10 < level < 28 for level in picture[:16]) and max(picture[32:48]) > 40
-              for picture in greys(held, 16, 5)]
+    slates = slates_of(held)
     assert len(slates) == 25 * seconds and 0.28 < sum(slates) / len(slates) < 0.45
     wrong = [at for at, number in enumerate(numbers(held)) if number != at and not slates[at]]
     assert len(wrong) <= (50 if 50 in options else 12), "damage ends at the next key frame"

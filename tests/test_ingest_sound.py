@@ -171,7 +171,8 @@ def mix_with_speech(pitch):
      [[[300, 700], [500, 700]], SURROUND]),
     ("a.mxf", [(1700, 1900), SIX], [[[1700], [1900]], SURROUND]),
     ("a.mxf", in_order("L+R C+LFE Ls+Rs Lt+Rt"), [SURROUND, [[1700], [1900]]]),
-    ("a.mxf", in_order("L+R Lt+Rt 0+0 0+0"), [STEREO, [[1700], [1900]], [[], []], [[], []]]),
+    ("a.mxf", [mix_with_speech(700), mix_with_speech(1100), (0, 0), (0, 0)],
+     [[[300, 700], [500, 700]], [[300, 1100], [500, 1100]], [[], []], [[], []]]),
     ("a.mkv", [SIX], [SURROUND]),
     ("a.mkv", monos(300, 500), [[[300]], [[500]]]),
     ("a.mkv", sides_with_speech(), [[[300, 700], [500, 700]]]),
@@ -309,3 +310,22 @@ def test_a_tracks_role_is_kept(bench, name, options, role):
     film = master(bench / name, *monos(500, 300), options=[*KEPT, *AAC, *options])
     assert heard(bench.ingest(film)) == [[[300]], [[500]]]
     assert [track["role"] for track in bench.listed()["audio"]] == ["main", role]
+
+
+@pytest.mark.parametrize("name, described", [
+    ("English AD", True), ("English 5.1 (AD)", True), ("2150 AD", False), ("Ad Astra", False),
+    ("English, no AD", False)])
+def test_ad_at_the_end_of_a_name_marks_a_description(bench, name, described):
+    bench.ingest(master(bench / "a.mkv", (300, 500), (700, 1100), options=[
+        "-c:a", "aac", "-metadata:s:a:0", f"title={name}"]))
+    assert [each["described"] for each in bench.listed()["audio"]] == [False, described]
+
+
+@pytest.mark.parametrize("order", ["L+C R+Ls", "L+R Lt+Rt 0+0 0+0"])
+def test_two_pairs_of_a_studio_whose_sides_share_no_sound_may_be_one_mix(bench, order):
+    assert "--sound" in bench.refusal(master(bench / "a.mxf", *in_order(order)))
+
+
+@pytest.mark.xfail(strict=True, reason="these samples are also those of 5.1 in the usual order")
+def test_the_cinemas_order_is_found_where_the_channels_share_no_sound(bench):
+    assert heard(bench.ingest(master(bench / "a.mxf", *in_order("L C R LFE Ls Rs")))) == [SURROUND]

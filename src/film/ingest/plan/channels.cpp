@@ -17,6 +17,7 @@ constexpr std::array kUsualOrder{AV_CHAN_FRONT_LEFT,    AV_CHAN_FRONT_RIGHT, AV_
                                  AV_CHAN_LOW_FREQUENCY, AV_CHAN_BACK_LEFT,   AV_CHAN_BACK_RIGHT,
                                  AV_CHAN_SIDE_LEFT,     AV_CHAN_SIDE_RIGHT};
 constexpr std::size_t kSurround = 6;
+constexpr std::size_t kLcrs = 4;  // the cinema's surround before 5.1
 constexpr std::size_t kCentre = 2;
 constexpr std::size_t kEffects = 3;
 
@@ -207,7 +208,8 @@ class Arranger {
   void require_whole(Channels mix) const {
     if (count_sound(mix) == 0) return;
     const std::vector<Channel> peers = presumed_beside(mix[0]);
-    const bool needs_proof = !mix[0].is(Form::kCompressed) && count_sound(peers) >= kSurround - 1;
+    const std::size_t enough = mix[0].is(Form::kDiscrete) ? kLcrs : kSurround - 1;
+    const bool needs_proof = !mix[0].is(Form::kCompressed) && count_sound(peers) >= enough;
     const bool is_stereo = mix.size() == 2 && mix[0].meter->sounds_like(*mix[1].meter);
     if (show_surround(peers) || (needs_proof && !is_stereo) || may_be_the_centre(mix, peers)) {
       refuse(peers);

@@ -201,14 +201,14 @@ void set_captions(Film& film) {
 void set_gaps(Film& film, const Survey& survey, Gaps choice) {
   std::vector<Gap> gaps = find_gaps(film.tracks, survey);
   if (gaps.empty()) return;
-  if (choice == Gaps::kRefuse) {
+  if (choice == Gaps::kRefuse && !are_brief(gaps, extent_of(film.tracks.picture).second)) {
     throw Error(
         "it is damaged: {}. With --gaps mark viewers see FILM MISSING there; if the picture is "
         "meant to stand still or skip, use --gaps hide",
         describe(gaps));
   }
-  note(film, "{} that {}", choice == Gaps::kMark ? "told viewers" : "hid", describe(gaps));
-  if (choice == Gaps::kMark) film.gaps = std::move(gaps);
+  note(film, "{} that {}", choice == Gaps::kHide ? "hid" : "told viewers", describe(gaps));
+  if (choice != Gaps::kHide) film.gaps = std::move(gaps);
 }
 
 // PQ is absolute, so a picture must not get brighter because its reel has a lower peak.

@@ -105,10 +105,13 @@ std::vector<Gap> find_gaps(const Tracks& tracks, const Survey& survey) {
     const bool lacks_sound = silence != breaks.end() && silence->start < gap.end;
     if (damaged || lacks_sound || breaks_motion) gaps.push_back(gap);
   }
-  const Seconds bearable = std::max(kLongestBlink, kMostBlinkingShare * pictures.back().time);
-  if (std::ranges::none_of(gaps, is_a_stretch) && total_length(gaps) <= bearable) return {};
   std::ranges::sort(gaps, {}, &Gap::end);
   return gaps;
+}
+
+bool are_brief(const std::vector<Gap>& gaps, Seconds length) {
+  return std::ranges::none_of(gaps, is_a_stretch) &&
+         total_length(gaps) <= std::max(kLongestBlink, kMostBlinkingShare * length);
 }
 
 std::string describe(const std::vector<Gap>& gaps) {

@@ -11,7 +11,7 @@ namespace kvod::ingest {
 
 enum class Scan : std::uint8_t { kProgressive, kTopFirst, kBottomFirst };
 
-// What to do where a stretch of pictures is missing.
+// What to do where a stretch of pictures is missing. Brief losses are not refused, but marked.
 enum class Gaps : std::uint8_t { kRefuse, kMark, kHide };
 
 // What the operator decides where a master is ambiguous, or is wrong about itself.

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <regex>
 #include <string>
 
 #include "film/media/ts/libav.h"
@@ -43,6 +44,16 @@ std::string words_for_speakers(std::string_view name) {
   return words;
 }
 
+// "AD" is a common word, so it counts only in capitals, at the end, and after no year.
+std::string with_ad_spelled_out(std::string_view name) {
+  constexpr std::size_t kEnding = 16;
+  static const std::regex kAd(R"((^|[^A-Za-z0-9])AD[\]) ]*$)");
+  static const std::regex kYear(R"(\d\d ?AD[\]) ]*$)");
+  const std::string ending(name.substr(name.size() - std::min(name.size(), kEnding)));
+  if (!std::regex_search(ending, kAd) || std::regex_search(ending, kYear)) return std::string(name);
+  return std::string(name.substr(0, name.rfind("AD"))) + "audio description";
+}
+
 }  // namespace
 
 int disposition_by_name(std::string_view name) {
@@ -72,7 +83,7 @@ int disposition_by_name(std::string_view name) {
   constexpr std::array kDenials{" non {} ",     " not {} ",      " no {} ",
                                 " un {} ",      " w o {} ",      " without {} ",
                                 " {} removed ", " {} stripped ", " {} free "};
-  const std::string words = words_of(name);
+  const std::string words = words_of(with_ad_spelled_out(name));
   int disposition = 0;
   for (const auto& [word, flag] : kWords) {
     const auto has = [&words, sought = word](const char* pattern) {
