@@ -140,6 +140,12 @@ def test_a_spread_mix_with_no_effects_is_refused(tmp_path, codec, order):
     assert "--sound" in kvod("ingest", "--dry-run", film, expect=1).stderr
 
 
+def test_more_tracks_than_a_box_could_be_told_of_are_refused(tmp_path):
+    film = make(tmp_path / "a.mkv", *counter(1), *tones(1, 400), *KEPT, *AAC)
+    kvod("ingest", "--dry-run", film, *["--sound=1"] * 40)
+    assert "may have 40" in kvod("ingest", "--dry-run", film, *["--sound=1"] * 41, expect=1).stderr
+
+
 def test_one_track_in_the_cinemas_order(bench):
     film = master(bench / "a.mov", tones(2, 300, 700, 500, 1100, 1300, 90, layout="5.1"))
     data = bytearray(film.read_bytes())

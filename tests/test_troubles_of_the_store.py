@@ -35,6 +35,16 @@ def test_nodes_that_cannot_reach_the_store(cluster):
     cluster.assert_clears("access:0", "saves_failing")
 
 
+def test_a_member_whose_disk_is_full(cluster):
+    folder = cluster.folder / "store-2"
+    cluster.signal("store:2", signal.SIGSTOP)
+    cluster.run("mount", "-t", "tmpfs", "-o", "size=20m", "none", folder)
+    cluster.signal("store:2")
+    wait_until(lambda: "disk is full" in cluster.status("store:2").get("trouble", ""))
+    cluster.run("mount", "-o", "remount,size=400m", folder)
+    cluster.wait_until_healthy()
+
+
 def test_a_member_that_is_down(cluster):
     def faulty():
         return [cluster.metric("server:1", "store_member_faulty", member) for member in MEMBERS]

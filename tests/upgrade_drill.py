@@ -75,6 +75,8 @@ def main(old_program, folder):
         again = Watcher(cluster, 3, folder / "3.ts", title=FILM)
         assert again.admission["bookmarks"] == [bookmark]
 
+        # 3.0.0 would stop at this key, before it met the fence.
+        cluster.file.write_text(cluster.file.read_text().replace('time_zone = "UTC"\n', ""))
         backup = (folder / "backup").read_bytes()
         for command in [("backup", folder / "backup"), ("ingest", library, "--replace"),
                         ("titles", "retire", FILM), ("subscriber", "unblock", 4),

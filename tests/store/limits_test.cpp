@@ -1,13 +1,16 @@
 // Whatever grows with use, at the size where it would no longer fit one request to etcd.
 #include "real_store.h"
+#include "service/flash/pool/stored_popularity.h"
 #include "service/store/backup/archive.h"
 #include "service/store/backup/backup.h"
 #include "service/store/backup/offers.h"
 #include "service/store/backup/stored_catalog.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/catalog/disk_register.h"
+#include "service/store/catalog/enrolment.h"
 #include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/test_old_title.h"
+#include "service/store/sessions/backlog.h"
 
 namespace kvod::store {
 namespace {
@@ -104,6 +107,72 @@ TEST_F(Limits, ABackupIsCalledSoundOnlyIfItRestores) {
   restore(store_.config(), file_, {});
   catalog_.retire("News");
   EXPECT_THROW(write_backup_of(film_of_bytes(kMaxValueBytes)), Error);
+}
+
+TEST_F(Limits, AServerWithTheMostFilmsEnrolsAndHasItsDiskOnRecord) {
+  ServerEntry server{.address = {0x7F000001, 7410}};
+  DiskRecord disk{.label = 1};
+  for (std::uint64_t id = 1; id <= Inventory::kMostFilms; ++id) {
+    server.inventory.films.insert(TitleId{~id});
+    disk.films.insert(TitleId{~id});
+  }
+  const Enrolment enrolment(store_.config(), ServerId{0}, server, 600s);
+  const DiskRegister disks(store_.config(), ServerId{0}, disk);
+  await([&] { return !entries_under(store_, keys::kServers).empty(); });
+  await([&] { return !entries_under(store_, keys::kDisks).empty(); });
+  EXPECT_TRUE(*catalog_.read_servers().inventories.at(ServerId{0}) == server.inventory);
+  EXPECT_TRUE(catalog_.read_disks().at(ServerId{0}) == disk);
+}
+
+TEST_F(Limits, AFullBatchOfViewingsWithTheMostBookmarksIsSaved) {
+  ViewingRecord record;
+  // As many removals as bookmarks are more than a record remembers, and stand for its places too.
+  for (std::size_t number = 0; number < 2 * kMaxBookmarks; ++number) {
+    const auto frame = static_cast<FrameIndex>(1'000'000 + number);
+    if (number < kMaxBookmarks) record.bookmarks.push_back(frame);
+    record.edits[frame] = {date_now(), ~number, date_now(), number};
+  }
+  BatchWriter::Batch batch;
+  for (std::size_t key = 0; key < Backlog::kBatchKeys; ++key) {
+    BatchWriter::Requests& requests = batch[fmt::format("key/{}", key)];
+    requests.kind = {[](std::string_view) {},
+                     [](const std::string& name, const std::string&, const std::string& after) {
+                       return std::vector<Entry>{{name, after}};
+                     }};
+    requests.queue.push_back({[&](std::string& value) {
+      value = encode(record);
+      return [](Time) {};
+    }});
+  }
+  BatchWriter writer(client_);
+  // The second request has each value twice, as it was and as it becomes.
+  for (BatchWriter::Batch each : {batch, batch}) {
+    EXPECT_THAT(writer.commit(each), SizeIs(Backlog::kBatchKeys));
+    record.bookmarks.pop_back();
+  }
+}
+
+TEST_F(Limits, TheMostCountsAndPinsComeBackAfterALossEvenIfSomebodyPinsFirst) {
+  flash::StoredPopularity node(store_.config(), kPatience);
+  node.amend([](flash::Popularity& popularity) {
+    for (std::uint64_t id = 1; id <= flash::Popularity::kMostTracks; ++id) {
+      popularity.tracks[{TitleId{id}, Track::kPlay}] = {1, 1, 1};
+      popularity.pinned.insert(TitleId{id});
+    }
+  });
+  flash::Popularity expected = *node.read();
+  const auto stored = [&] { return *flash::StoredPopularity(store_.config(), kPatience).read(); };
+
+  client_.commit({erase(one_key(keys::kPopularity))});
+  node.read();
+  EXPECT_TRUE(stored() == expected);
+
+  client_.commit({erase(one_key(keys::kPopularity))});
+  const auto pin = [](flash::Popularity& popularity) { popularity.pinned.insert(TitleId{~0ULL}); };
+  flash::StoredPopularity(store_.config(), kPatience).amend(pin);
+  node.read();
+  pin(expected);
+  EXPECT_TRUE(stored() == expected);
 }
 
 }  // namespace

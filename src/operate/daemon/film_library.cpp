@@ -1,5 +1,6 @@
 #include "operate/daemon/film_library.h"
 
+#include "base/core/limits.h"
 #include "base/core/lookouts.h"
 #include "film/replication/keeper.h"
 
@@ -117,6 +118,7 @@ Inventory FilmLibrary::take_stock(Time now) const {
       stock.load[film] = std::ceil(static_cast<double>(streams) * each * load_of_a_stream);
     }
   }
+  stock.takes_films &= stock.films.size() < kMostAssetsOnAServer;
   return stock;
 }
 
@@ -153,6 +155,11 @@ Troubles FilmLibrary::troubles() const {
         {"disk", fmt::format("{} is not on the disk that held {} of its films: mount that one. If "
                              "it is gone, they are refilled from any other copies",
                              shell_.node.folder.string(), awaited_)});
+  }
+  if (disk.films >= kMostAssetsOnAServer) {
+    troubles.push_back(
+        {"disk", fmt::format("it has {} assets, and takes no more: add servers, or purge titles",
+                             disk.films)});
   }
   if (leaving_) {
     troubles.push_back({"leaving", "it is being removed, and other servers take over its films",

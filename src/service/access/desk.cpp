@@ -81,12 +81,12 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
       write_variant(variant, bitrate_kbps_, *description.add_variants());
     }
   }
-  *description.mutable_hub() = describe_hub(directory_, node_);
   if (const store::StopList& list = store_.stop_list(); list.stale) {
     description.set_out_of_touch(true);
     const store::Date known_at = list.known_at(caller.claim.subscriber, now, boxes_.date(now));
     description.set_known_at_ms(known_at.time_since_epoch().count());
   }
+  add_hub_to_description(describe_hub(directory_, node_), answer);
   boxes_.send(caller, answer);
 }
 

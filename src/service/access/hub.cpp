@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/core/random.h"
+#include "protocol/auth/envelope.h"
 #include "protocol/wire/location.h"
 
 namespace kvod::access {
@@ -33,6 +34,15 @@ wire::Hub describe_hub(const Directory& directory, AccessId node) {
   hub.set_digest(static_cast<std::uint32_t>(digest) | 1);
   hub.set_partial(std::ssize(members) > kListedNodes);
   return hub;
+}
+
+void add_hub_to_description(wire::Hub whole, wire::ToBox& answer) {
+  wire::Hub& hub = *answer.mutable_description()->mutable_hub() = std::move(whole);
+  while (answer.ByteSizeLong() > auth::kMaxMessage && hub.nodes_size() > 1) {
+    hub.mutable_nodes()->RemoveLast();
+    hub.set_partial(true);
+    hub.clear_digest();  // that of a whole hub is odd
+  }
 }
 
 bool Standbys::refresh() {

@@ -11,6 +11,9 @@ namespace kvod::access {
 // The hub of `node` as its boxes are told of it.
 wire::Hub describe_hub(const Directory& directory, AccessId node);
 
+// Lists only the nodes that the datagram has room for. The box gets the rest with its first Status.
+void add_hub_to_description(wire::Hub whole, wire::ToBox& answer);
+
 // Deals this node's boxes out among its peers ahead of need, so that they land evenly if it fails.
 class Standbys {
  public:

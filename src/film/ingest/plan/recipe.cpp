@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/core/limits.h"
 #include "film/ingest/plan/appetite.h"
 #include "film/media/ts/muxer.h"
 
@@ -255,6 +256,10 @@ Recipe rendition_of(const Recipe& main, const Film& film, const Limits& limits, 
 }
 
 void share_out_sound(std::vector<Recipe::Sound>& sound, double stream_kbps) {
+  if (sound.size() > kMostAudioTracks) {
+    throw Error("it would have {} audio tracks, and a film may have {}: choose them with --sound",
+                sound.size(), kMostAudioTracks);
+  }
   int channels = 0;
   for (const Recipe::Sound& each : sound) channels += each.channels;
   for (Recipe::Sound& each : sound) {

@@ -11,8 +11,9 @@ namespace {
 
 using store::keys::kPopularity;
 
-std::string encode(const Popularity& popularity) {
+std::string encode(const Popularity& popularity, store::Date begun) {
   stored::Popularity out;
+  out.set_begun_ms(begun.time_since_epoch().count());
   out.set_date(popularity.date);
   for (const auto& [id, counts] : popularity.tracks) {
     stored::Popularity::Track& track = *out.add_tracks();
@@ -26,7 +27,7 @@ std::string encode(const Popularity& popularity) {
   return store::versioned(out);
 }
 
-Popularity decode(std::string_view value) {
+std::pair<Popularity, store::Date> decode(std::string_view value) {
   stored::Popularity in;
   store::parse_into(in, value);
   Popularity popularity{.date = in.date()};
@@ -35,24 +36,37 @@ Popularity decode(std::string_view value) {
         track.lasting(), track.recent(), track.standing()};
   }
   for (const std::uint64_t title : in.pinned()) popularity.pinned.insert(TitleId{title});
-  return popularity;
+  return {std::move(popularity), store::Date(std::chrono::milliseconds(in.begun_ms()))};
 }
 
 }  // namespace
 
 std::shared_ptr<const Popularity> StoredPopularity::read() {
-  const std::optional<store::Entry> entry = client_.read(kPopularity);
-  const std::int64_t before = std::exchange(revision_, entry ? entry->revision : 0);
-  if (revision_ == before) return known_;
-  unreadable_.clear();
-  try {
-    if (entry) known_ = std::make_shared<Popularity>(decode(entry->value));
-  } catch (const Error& error) {
-    spdlog::error("store: {}: {}", kPopularity, error.what());
-    // A damaged value is lost already, and a later version's is not.
-    if (store::is_intact(entry->value)) unreadable_ = error.what();
+  while (true) {
+    const std::optional<store::Entry> entry = client_.read(kPopularity);
+    const std::int64_t before = std::exchange(revision_, entry ? entry->revision : 0);
+    if (entry && revision_ == before) return known_;
+    unreadable_.clear();
+    Popularity stored;
+    std::optional<store::Date> begun;
+    try {
+      if (entry) std::tie(stored, begun) = decode(entry->value);
+    } catch (const Error& error) {
+      spdlog::error("store: {}: {}", kPopularity, error.what());
+      // A damaged value is lost already, and a later version's is not.
+      if (store::is_intact(entry->value)) unreadable_ = error.what();
+      return known_;
+    }
+    if (!begun_ || (begun && begun <= begun_)) {
+      begun_ = begun;
+      return known_ = std::make_shared<Popularity>(std::move(stored));
+    }
+    Popularity both = *known_;
+    both.tracks.merge(stored.tracks);
+    both.pinned.merge(stored.pinned);
+    // If this throws, the next call must not take the value for one that it has dealt with.
+    write(both, *begun_, std::exchange(revision_, 0));
   }
-  return known_;
 }
 
 void StoredPopularity::amend(const std::function<void(Popularity&)>& change) {
@@ -60,10 +74,15 @@ void StoredPopularity::amend(const std::function<void(Popularity&)>& change) {
     Popularity popularity = *read();
     if (!unreadable_.empty()) throw Error("cannot change what belongs on flash: {}", unreadable_);
     change(popularity);
-    const store::Json unchanged = store::last_changed(store::one_key(kPopularity), revision_);
-    const store::Json put = store::put(kPopularity, encode(popularity));
-    if (store::held(client_.commit({store::when({unchanged}, {put})}).results.at(0))) return;
+    if (write(popularity, begun_.value_or(store::date_now()), revision_)) return;
   }
+}
+
+bool StoredPopularity::write(const Popularity& popularity, store::Date begun,
+                             std::int64_t revision) {
+  const store::Json unchanged = store::last_changed(store::one_key(kPopularity), revision);
+  const store::Json put = store::put(kPopularity, encode(popularity, begun));
+  return store::held(client_.commit({store::when({unchanged}, {put})}).results.at(0));
 }
 
 }  // namespace kvod::flash

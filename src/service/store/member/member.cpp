@@ -27,6 +27,7 @@ constexpr int kFailuresForDamage = 3;  // in a row, each within kHealthyLife of 
 constexpr Duration kHealthyLife = 60s;
 constexpr int kFailuresIfStuck = 2;  // from its start; each takes long to find
 constexpr Duration kPatienceIfStuck = 10s;
+constexpr std::uintmax_t kRoomToStart = 64'000'000;  // etcd first reserves its log's next file
 
 std::uint64_t draw_ticket() { return os::fresh_seed() | 1; }  // 0 stands for none
 
@@ -84,6 +85,11 @@ class Guard {
 
   bool is_at_its_address() const { return config_.members[self_] == address_; }
 
+  bool disk_is_full() const {
+    std::error_code unknown;  // the room is then given as the most there can be
+    return fs::space(folder_.data().parent_path(), unknown).available < kRoomToStart;
+  }
+
   // A member that is moved away exits, so that its supervisor starts it with the new cluster file.
   Roll call_roll() {
     const bool was_here = roll_call_.knows_its_store() && is_at_its_address();
@@ -97,6 +103,10 @@ class Guard {
   Move consider() {
     const Roll roll = call_roll();
     if (etcd_) return {.reason = "its last etcd has yet to end, as its disk hangs"};
+    // Each try to rejoin makes the others change leader, so none is made that must fail.
+    if (both_others_run(roll, self_) && disk_is_full()) {
+      return {.reason = "its disk is full: make room for twice its data, and 64 MB more"};
+    }
     if (is_at_its_address()) return next_move(roll, self_, rejoining_failed_);
     return {.reason =
                 "the store has this member at another address than the cluster file: "
