@@ -151,6 +151,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A version for each title](a-version-for-each-title.md)
 - [Saves are ordered by when the viewer acted](saves-by-date.md)
 - [Every answer is the word of two members](store-second-word.md)
+- [What two members cannot know](what-two-members-cannot-know.md)
 - [A slow member of the store was taken for a stopped one](slow-members-of-the-store.md)
 - [A place for each screen, with its evidence](a-place-for-each-screen.md)
 - [A watch is as far as its last change](a-watch-is-as-far-as-its-last-change.md)

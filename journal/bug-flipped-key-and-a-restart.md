@@ -20,8 +20,9 @@ Only a checksum of the key in each value will do. Conditions compare whole value
 
 The mark counts only between two members that have one write under different keys. A node of 3.0.0 may copy a value to another key, so a wrong mark alone proves nothing.
 
-**What it leaves.** A value that 3.0.0 wrote has no mark until it is next changed. If its key flips before a cold start, an operator must choose.
+**Values of 3.0.0.** In 4.0.0 they had no mark until they next changed, so a flip of such a key before a cold start still needed an operator. Since 5.0.0 the first member marks them all once, a few at a time, and a restore marks what it brings back.
+Old nodes can no longer write, so none comes later. A flip before that round has ended still needs an operator.
 
-**Cost.** Six bytes in each value.
+**Cost.** Six bytes in each value, and one rewriting of each old one.
 
 **Test.** `FlippedKey.*` and `KeyMark.*`.

@@ -83,6 +83,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [A flipped key, a restart and a copy left no way to choose](bug-flipped-key-and-a-restart.md)
 - [`status` passed while two store members could not reach each other](bug-followers-cut-from-each-other.md)
 - [`forget` missed a session that was out of touch](bug-forget-misses-a-session.md)
+- [A member's fresh copy confirmed its damaged source](bug-fresh-copy-confirms-its-source.md)
 - [A restore from the nodes retired a title again](bug-from-nodes-undoes-an-unretire.md)
 - [A gateway that had stood still undid a later place](bug-frozen-gateway-undoes-a-later-place.md)
 - [With a full synch buffer and full servers, pictures that had just started stalled](bug-full-buffer-breaks-pictures.md)
@@ -193,6 +194,8 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [Access nodes that were short of processor time collapsed together](bug-nodes-short-of-time-collapse-together.md)
 - [A program that was missed in an upgrade harmed the new store](bug-old-programs-harm-a-new-store.md)
 - [A change of film skipped admission, and a switch gave away the room of silent boxes](bug-room-was-not-held-for-one-viewing.md)
+- [After a restore, one pin erased all other pins and counts](bug-restore-loses-pins-and-counts.md)
+- [A server with many assets could not enrol](bug-server-with-many-assets-cannot-enrol.md)
 - [A noisy progressive film was taken for interlaced](heeding-a-master.md#fields)
 - [`--screen 010` meant screen 8](bug-numbers-are-misread.md)
 - [Sessions that a change of the billing key ended were told nothing](bug-old-billing-tokens-end-with-no-word.md)

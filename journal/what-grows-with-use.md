@@ -11,3 +11,24 @@ etcd takes 1,024 operations and 10 MiB in a request. A value may have 4 MiB, so 
 | A film's value: editions, masters, ids, names and checksums | No new edition past 1 MiB, and no change past 4 MiB | `Limits.AFilmWithTheLongestHistory*` |
 | A backup's entry | 4 MiB, in writing as in reading | `Limits.ABackupIsCalledSound*` |
 | A restore's request | 400 operations, and 400 KB or one operation | `Backup.SixThousandOfTheLargestTitles*` |
+| A server's inventory, and the record of its disk | 400,000 assets, past which it takes none | `Limits.AServerWithTheMostFilms*` |
+| A node's offer of its catalog | Parts of 100 KB and one film | `Backup.SixThousandOfTheLargestTitles*` |
+| A viewing's bookmarks | 200, and the last 64 removals | `contract_test.cpp` |
+| A batch of saves | 256 such viewings | `Limits.AFullBatchOfViewings*` |
+| A pack of viewings or records, and its transaction | 256 KiB, and 200 keys at once | `Packed.WhatDoesNotFitStaysLoose` |
+| A record's stays | 16 | `Reports.AddUpWhatEveryNodeHasSentInBoundedRoom` |
+| The reads that confirm an answer | Several transactions | `Claims.ManyAreAskedInSeveralTransactions` |
+| Flash's counts | 30,000 tracks | `Limits.TheMostCountsAndPins*` |
+| A title's description, in one datagram | 40 audio tracks, and as many nodes as fit | `Hub.GivesWay*` |
+
+These were only read, and have no test at their limit:
+
+| What grows | Its bound |
+|---|---|
+| A household's seats | 100 |
+| A poster, or a track of subtitles | 1 MB |
+| Other screens' places and unfinished films, in one datagram | As many as fit |
+| Lists of places, ranges of records, and expiry | A fixed number of keys in each request |
+| Flash's pins | Only the number of films. 400,000 fit beside the counts |
+| An order's extensions | None. Each takes 8 bytes |
+| A recording's audio tracks | None, as a refusal would lose the programme. One with far more than 40 would not open |

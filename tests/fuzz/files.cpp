@@ -185,6 +185,8 @@ bool stored_value(Dice& dice) {
   const std::string value = mutated_value(dice, dice.pick(samples));
   accepted([&] { store::decode_name(value); });
   accepted([&] { store::decode_node(value); });
+  ensure(store::is_intact(store::with_key_mark(value)) == store::is_intact(value),
+         "a mark neither damages a value nor hides its damage");
   accepted([&] {
     const store::ViewingRecord record = store::decode_viewing(value);
     ensure(store::decode_viewing(store::encode(record)) == record, "a viewing is kept as read");

@@ -9,7 +9,9 @@
 #include "service/store/etcd/health.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
+#include "service/store/member/etcd_process.h"
 #include "service/store/member/member_folder.h"
+#include "service/store/subscribers/expiry.h"
 
 namespace kvod::store {
 namespace {
@@ -109,6 +111,10 @@ class FlippedKey : public OneBadMember {
   // Member 0 restarts before any check, which leaves its index no trace, and member 2 has a copy.
   void flip_and_copy(const std::string& value) {
     store(key_, value);
+    flip_and_copy();
+  }
+
+  void flip_and_copy() {
     store_.kill(2);
     store_.stop(0);
     flip_last_byte_of(store_.database(0), key_);
@@ -137,6 +143,55 @@ TEST_F(FlippedKey, AndItsCopyAreMendedAfterAColdStartToo) {
   flip_and_copy(value_);
   store_.kill(1);
   expect_mended(value_);
+}
+
+TEST_F(FlippedKey, OfAnEarlierReleaseIsMendedAfterAColdStartToo) {
+  // Version 1 has neither the seven bytes of version and mark, nor the four of the checksum.
+  client_.commit({put(key_, '\1' + value_.substr(7, value_.size() - 7 - 4))});
+  mark_old_values(client_);
+  store("later", "so that each member has committed the mark too");
+  flip_and_copy();
+  store_.kill(1);
+  expect_mended(value_);
+}
+
+TEST_F(OneBadMember, IsNotConfirmedByItsCopyBeforeThatHasBeenChecked) {
+  store(key_, value_);
+  make_audits_rare();
+  store_.stop(1);
+  const fs::path copy = store_.scratch("db");
+  fs::copy_file(store_.database(1), copy);
+  flip_last_byte_of(copy, stored_value_);
+  fs::rename(copy, store_.database(1));
+  Client client = client_of(0);
+  const cluster::Process slow = start_with_a_slow_guard(store_, 1, 300ms);
+  ASSERT_NE(held_by(1, key_), value_);
+  flip_last_byte_of(store_.database(0), stored_value_);
+  EXPECT_EQ(client.read(key_).value().value, value_);
+}
+
+// To the others, a machine that resumes a snapshot of its memory is an etcd that has forgotten what
+// it acknowledged, and that no guard has brought up to date.
+TEST_F(OneBadMember, ThatGoesBackInTimeBehindItsGuardAnswersNothingOldAndLosesNothing) {
+  const std::size_t member = (store_.leader() + 1) % 3;
+  store_.copy_disk(member);
+  store(key_, value_);
+  store_.kill(member);
+  store_.roll_back(member);
+  {
+    const MemberFolder folder(store_.folder(member), store_.config(), member);
+    EtcdProcess resumed(store_.config(), member, folder, std::nullopt);
+    await([&] {
+      try {
+        EXPECT_TRUE(Client::of_member(store_.config(), member, 1s).read(key_));
+        return true;
+      } catch (const Unanswered&) {
+        return !resumed.running();
+      }
+    });
+  }
+  store_.start_all();
+  for (const std::size_t each : {0, 1, 2}) EXPECT_EQ(held_by(each, key_), value_) << each;
 }
 
 TEST_F(OneBadMember, WhoseRaftIsDeadAtAColdStartLeavesItToTheOtherTwo) {

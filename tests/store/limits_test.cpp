@@ -1,4 +1,6 @@
 // Whatever grows with use, at the size where it would no longer fit one request to etcd.
+#include "base/core/limits.h"
+
 #include "real_store.h"
 #include "service/flash/pool/stored_popularity.h"
 #include "service/store/backup/archive.h"
@@ -10,6 +12,7 @@
 #include "service/store/catalog/enrolment.h"
 #include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
+#include "service/store/format/test_old_title.h"
 #include "service/store/sessions/backlog.h"
 
 namespace kvod::store {
@@ -109,10 +112,20 @@ TEST_F(Limits, ABackupIsCalledSoundOnlyIfItRestores) {
   EXPECT_THROW(write_backup_of(film_of_bytes(kMaxValueBytes)), Error);
 }
 
+TEST_F(Limits, ATitleThatIsHalfUpgradedCountsOnce) {
+  const Film film = replaced(0);
+  const auto [key, value] = old_entry_of(film.title());
+  ArchiveWriter archive(file_);
+  archive.add(key, value);
+  archive.add(keys::film(film.key), encode(film));
+  archive.finish();
+  EXPECT_EQ(restore(store_.config(), file_, {}).contents.titles, 1);
+}
+
 TEST_F(Limits, AServerWithTheMostFilmsEnrolsAndHasItsDiskOnRecord) {
   ServerEntry server{.address = {0x7F000001, 7410}};
   DiskRecord disk{.label = 1};
-  for (std::uint64_t id = 1; id <= Inventory::kMostFilms; ++id) {
+  for (std::uint64_t id = 1; id <= kMostAssetsOnAServer; ++id) {
     server.inventory.films.insert(TitleId{~id});
     disk.films.insert(TitleId{~id});
   }

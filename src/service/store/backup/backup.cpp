@@ -75,12 +75,16 @@ class Tally {
     } else if (key == keys::kBackedUp) {
       decode_at(key, value, decode_date);
     } else if (is_of_the_catalog(key)) {
-      contents_.titles += CatalogState::of_copy({{key, value}}).titles().size();
+      for (const auto& [id, title] : CatalogState::of_copy({{key, value}}).titles()) {
+        titles_.insert(id);
+      }
+      contents_.titles = titles_.size();
     }
   }
 
   std::map<SubscriberId, Date> forgotten_;  // what they had saved by then is not counted
   BackupContents contents_;
+  std::set<TitleId> titles_;  // in the midst of an upgrade, each is there in both forms
   Date latest_;
   std::string pack_;  // that the last loose keys belong to
   std::set<std::string> loose_;
@@ -110,7 +114,7 @@ std::vector<Entry> read_as_of(Client& client, const Json& range, std::int64_t& r
 
 // A late copy of a request must not undo what a viewer has saved since.
 Json put_if_absent(const std::string& key, const std::string& value) {
-  return when({last_changed(one_key(key), 0)}, {put(key, value)});
+  return when({last_changed(one_key(key), 0)}, {put(key, with_key_mark(value))});
 }
 
 // Every write of a restore depends on a key of its own. So none comes after its end, to bring back

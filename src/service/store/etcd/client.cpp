@@ -241,7 +241,10 @@ Client::Word Client::seek_second_word(const Claims& claims, std::size_t bytes) {
       const bool sound = members_[current_].data(kVerdictAgeInDoubt) == Data::kSound;
       return sound ? Word::kConfirmed : Word::kDenied;
     }
-    if (data == Data::kDisputed) continue;
+    if (data == Data::kDisputed) {
+      members_[other].forget_verdict();
+      continue;
+    }
     if (agrees && (!denied || data == Data::kSound)) {
       witness_ = other;
       return Word::kConfirmed;

@@ -58,11 +58,13 @@ GuardReport::Data MemberLink::data(Duration age) {
     data_ = last.data;
   }
   if (consulted_ && now - *consulted_ < age) return data_;
-  if (!shared.may_ask(address_, now, guard_deadline_)) return GuardReport::Data::kUnchecked;
+  if (!shared.may_ask(address_, now, guard_deadline_)) return shared.of(address_).data;
   try {
     const GuardReport report = ask_guard(config_, address_, guard_deadline_, stop_);
     config_.latest_move->hear(report.placement);
-    data_ = report.data;
+    // Until its first check, a copy would only repeat the word of its source.
+    const bool is_an_echo = report.is_copy && report.data == GuardReport::Data::kUnchecked;
+    data_ = is_an_echo ? GuardReport::Data::kDisputed : report.data;
     shared.note(address_, {now, data_}, std::chrono::steady_clock::now());
     guard_deadline_ = std::clamp(3 * (std::chrono::steady_clock::now() - now), kGuardDeadline,
                                  kLongestGuardDeadline);

@@ -33,7 +33,8 @@ void Verdicts::note(Address member, Verdict verdict, Time now) {
   if (verdict.asked < known.last.asked) return;
   known = {verdict,
            now + std::clamp(kRestInAnswers * (now - verdict.asked), kShortestRest, kLongestRest),
-           verdict.data == GuardReport::Data::kUnchecked};
+           verdict.data == GuardReport::Data::kUnchecked ||
+               verdict.data == GuardReport::Data::kDisputed};
 }
 
 }  // namespace kvod::store

@@ -51,6 +51,7 @@ inline constexpr std::string_view kRebuilt = "rebuilt/";
 inline constexpr std::string_view kRestored = "restored";
 inline constexpr std::string_view kBackedUp = "backed-up";     // when that backup was made
 inline constexpr std::string_view kPopularity = "popularity";  // what belongs on flash
+inline constexpr std::string_view kMarked = "marked";  // old values have been given key marks
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";
 inline constexpr std::string_view kRestoring = "restoring";

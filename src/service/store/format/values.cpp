@@ -70,6 +70,16 @@ std::string toggle_key_mark(std::string_view key, std::string_view value) {
   return toggled;
 }
 
+std::string with_key_mark(std::string_view value) {
+  const bool is_summed = value.starts_with(kFormatVersion);
+  if (!(is_summed || value.starts_with(kWithoutChecksum)) || !is_intact(value) ||
+      has_key_mark(value)) {
+    return std::string(value);
+  }
+  if (is_summed) value.remove_suffix(sizeof(Checksum));
+  return with_checksum(std::string(kBeforeKeyMark).append(kBlankKeyMark).append(value.substr(1)));
+}
+
 bool is_misfiled(std::string_view value) {
   return has_key_mark(value) && !value.substr(kBeforeKeyMark.size()).starts_with(kBlankKeyMark);
 }

@@ -45,6 +45,8 @@ bool is_intact(std::string_view value);
 // mark is blank. This turns either form into the other, and leaves a damaged value damaged. It does
 // not change a value of 3.0.0 or earlier, which has no mark.
 std::string toggle_key_mark(std::string_view key, std::string_view value);
+// Gives a value of 3.0.0 or earlier a blank mark. Any other, or a damaged one, stays as it is.
+std::string with_key_mark(std::string_view value);
 // Whether a value that was read from the store had been written under another key.
 bool is_misfiled(std::string_view value);
 

@@ -43,7 +43,7 @@ void Monitor::run(const std::stop_token& stop) {
     try {
       // The leader has sent a database. It brings that member's compactions and damage with it.
       if (std::string now = folder_.database().identity; now != database_) {
-        database_ = std::move(now);
+        report_.database = database_ = std::move(now);
         compactions_ = {};
         report_.witnessed = false;
         declare(Data::kUnchecked);

@@ -91,6 +91,10 @@ void RollCall::serve() {
     const bool is_copy = folder_.database_is_copy();
     const std::scoped_lock lock(mutex_);
     report_.placement = placement_;
+    // The verdict may be of a database that the leader has just replaced.
+    if (report_.data == GuardReport::Data::kSound && report_.database != database) {
+      report_.data = GuardReport::Data::kUnchecked;
+    }
     report_.database = std::move(database);
     report_.is_copy = is_copy;
     report_.stalled = stalled_;
