@@ -85,6 +85,19 @@ def test_status_fails_on_a_lost_store_that_had_only_an_order(cluster):
     assert "239.1.1.1" in cluster.kvod("capture", "list", "--json").stdout
 
 
+@pytest.mark.xfail(strict=True, reason="recorders remember a cancellation only while they run")
+def test_a_cancellation_outlasts_the_store_and_both_recorders(cluster, tmp_path):
+    cluster.kvod("capture", "udp://239.1.1.1:5000", "--name", TITLE, "--from", "2099-01-01")
+    cluster.kvod("backup", tmp_path / "backup")
+    cluster.kvod("capture", "stop", TITLE)
+    cluster.switch_off("recorder:0", "recorder:1")
+    cluster.empty_the_store()
+    cluster.switch_on("recorder:0", "recorder:1")
+    cluster.kvod("restore", tmp_path / "backup")
+    cluster.wait_until_healthy()
+    assert "239.1.1.1" not in cluster.kvod("capture", "list", "--json").stdout
+
+
 def test_an_order_outlasts_the_store_and_both_recorders_with_no_backup(cluster, feed):
     order(cluster, feed[1])
     with on_air(*feed, wraps_after_s=10):
