@@ -11,4 +11,4 @@
 
 **Cost.** If two disks are lost and both recorders have restarted, the operator must say so.
 
-**Tests.** `test_after_a_power_cut_*` and `test_a_block_that_is_damaged_*` in `tests/test_capture_faults.py`, `Seat.*` and `LostBlock.*`. The wait of two minutes, after which a running recorder goes on by itself, has no test.
+**Tests.** `test_after_a_power_cut_*` and `test_a_block_that_is_damaged_*` in `tests/test_capture_faults.py`, `Seat.*` and `LostBlock.*`. The wait of two minutes, after which a running recorder goes on by itself, is too long for the suite. It was run once, and the film was whole. So was one that 4.0.0 began and this version finished.

@@ -1,0 +1,250 @@
+"""Who records and who votes is checked, and a feed is heard whatever else is down."""
+
+import contextlib
+import json
+import re
+import struct
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from feeds import (CLOSED_GROUPS, figures, frames_stored, free_group, listed, make_feed, on_air,
+                   order)
+from harness import wait_until
+from machines import MEMBERS, Machines
+from viewing import FPS, TITLE, decode_numbers
+from walled import Walled
+
+SECONDS = 6
+SENT = list(range(SECONDS * FPS))
+RECORDERS = "recorder:0", "recorder:1"
+
+
+@contextlib.contextmanager
+def machines(tmp_path, recorders=2, servers=3):
+    running = Machines(tmp_path / "cluster", "--recorders", recorders, "--servers", servers)
+    try:
+        yield running
+    finally:
+        running.switch_off(*running.running)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with machines(tmp_path) as running:
+        yield running
+
+
+@pytest.fixture
+def film(tmp_path):
+    return make_feed(tmp_path, SECONDS, CLOSED_GROUPS)
+
+
+def send(film, *urls):
+    with contextlib.ExitStack() as senders:
+        for sender in [senders.enter_context(on_air(film, url, 100)) for url in urls]:
+            sender.wait()
+
+
+def record(cluster, film, *flags):
+    """Returns once the whole film is stored. The order goes on."""
+    url = f"udp://{free_group(cluster)}"
+    order(cluster, url, *flags)
+    cluster.kvod("backup", cluster.folder / "while-it-waited")
+    send(film, url)
+    wait_until(lambda: frames_stored(cluster) >= len(SENT) and listed(cluster))
+
+
+def orders(cluster):
+    return {one["name"]: one for one in cluster.json("capture", "list")["captures"]}
+
+
+def pictures_of_the_film(cluster, name=TITLE):
+    wait_until(lambda: listed(cluster, name).get("state") == "on view")
+    cluster.kvod("export", name, "--output", cluster.folder / f"{name}.ts")
+    return decode_numbers("-i", cluster.folder / f"{name}.ts")[:len(SENT)]
+
+
+def await_trouble(cluster, words):
+    wait_until(lambda: words in json.dumps(cluster.json("status", expect=None)))
+
+
+def logs(cluster):
+    return sorted(cluster.folder.glob("server-*/*.recording"))
+
+
+def test_voters_are_servers_that_answer_whatever_the_recorders_cluster_file_says(tmp_path, film):
+    with machines(tmp_path, servers=5) as cluster:
+        present = cluster.file.read_text()
+        stale, found = re.subn(r"(\[\[server\]\]\n(?:\w.*\n)*id = )([01])\n", r"\g<1>1\2\n",
+                               present)
+        assert found == 2
+        cluster.switch_off(*RECORDERS)
+        cluster.file.write_text(stale)
+        cluster.switch_on_and_wait(*RECORDERS)
+        cluster.file.write_text(present)
+        cluster.switch_off("server:3", "server:4")
+        record(cluster, film)
+        assert orders(cluster)[TITLE]["voters"] == [0, 1, 2]
+
+
+def test_the_next_programme_on_a_unicast_port_is_whole_and_both_let_go_of_it(cluster, film):
+    addresses = [cluster.nodes[node]["address"].split(":")[0] + ":5004" for node in RECORDERS]
+    urls = [f"udp://{address}" for address in addresses]
+    cluster.switch_off("server:2")  # so that neither can become a film
+    for name in "First", "Second":
+        wait_until(lambda: cluster.kvod("capture", *urls, "--name", name,
+                                        expect=None).returncode == 0)
+        wait_until(lambda: all(name in figures(cluster, number, "blocks") for number in (0, 1)))
+        send(film, *urls)
+        wait_until(lambda: listed(cluster, name))
+        cluster.kvod("capture", "stop", name)
+    wait_until(lambda: addresses[0] not in subprocess.check_output(["ss", "-uan"], text=True))
+    cluster.switch_on("server:2")
+    assert pictures_of_the_film(cluster, "Second") == SENT
+
+
+def test_a_programme_is_heard_while_the_store_is_down_and_then_empty(cluster, film, tmp_path):
+    url, start = f"udp://{free_group(cluster)}", int(time.time()) + 14
+    cluster.kvod("capture", url, "--name", TITLE,
+                 "--from", time.strftime("%FT%TZ", time.gmtime(start)))
+    cluster.kvod("backup", tmp_path / "backup")
+    cluster.switch_off(*RECORDERS)
+    cluster.switch_on_and_wait(*RECORDERS)  # so that both surely know the order
+    cluster.switch_off(*MEMBERS)
+    wait_until(lambda: time.time() > start)
+    send(film, url)
+    cluster.switch_on(*MEMBERS)
+    cluster.empty_the_store()
+    cluster.kvod("restore", tmp_path / "backup")
+    wait_until(lambda: listed(cluster))
+    cluster.kvod("capture", "stop", TITLE)
+    assert pictures_of_the_film(cluster) == SENT
+
+
+def test_stop_keeps_a_programme_that_only_the_recorders_have(cluster, film):
+    cluster.switch_off("server:1", "server:2")
+    url = f"udp://{free_group(cluster)}"
+    order(cluster, url)
+    send(film, url)
+    wait_until(lambda: orders(cluster)[TITLE]["state"] == "held")
+    cluster.kvod("capture", "stop", TITLE)
+    cluster.switch_on("server:1", "server:2")
+    assert pictures_of_the_film(cluster) == SENT
+
+
+@pytest.mark.parametrize("disks", ["mounted late", "lost"])
+def test_after_a_power_cut_empty_disks_vote_only_on_the_operators_word(cluster, film, disks):
+    record(cluster, film)
+    nodes = *RECORDERS, "server:0", "server:1", "server:2"
+    cluster.switch_off(*nodes)
+    cluster.kvod("capture", "stop", TITLE)
+    by_size = sorted(logs(cluster), key=lambda log: log.stat().st_size)
+    away = {log: log.rename(cluster.folder / f"disk-of-{log.parent.name}")
+            for log in by_size[:2 if disks == "lost" else 3]}
+    cluster.switch_on_and_wait(*nodes)
+    await_trouble(cluster, "is without its log")
+    if disks == "lost":
+        cluster.kvod("capture", "disks-gone", TITLE)
+    else:
+        assert frames_stored(cluster) == 0
+        for log, disk in away.items():
+            disk.rename(log)
+    assert pictures_of_the_film(cluster) == SENT
+
+
+def test_a_voter_that_stays_away_is_replaced_and_drain_leaves_two_that_can_vote(tmp_path, film):
+    with machines(tmp_path, servers=4) as cluster:
+        record(cluster, film)
+        first, second, third = orders(cluster)[TITLE]["voters"]
+        cluster.switch_off(f"server:{first}")
+        await_trouble(cluster, "has no server to spare")
+        wait_until(lambda: first not in orders(cluster)[TITLE]["voters"])
+        cluster.switch_on(f"server:{first}")
+        cluster.switch_off(*RECORDERS, f"server:{second}")
+        next(cluster.folder.glob(f"server-{second}/*.recording")).unlink()
+        cluster.switch_on(f"server:{second}")
+        wait_until(lambda: "would halt"
+                   in cluster.kvod("drain", f"server:{third}", expect=1).stderr)
+
+
+def test_a_spare_recorder_takes_an_order_and_status_fails_if_there_is_none(tmp_path):
+    with machines(tmp_path, recorders=3) as cluster:
+        cluster.kvod("capture", f"udp://{free_group(cluster)}", "--name", TITLE,
+                     "--from", "2099-01-01T20:00+02:00")
+        assert orders(cluster)[TITLE]["from"] == "2099-01-01T18:00:00Z"
+        cluster.switch_off("recorder:0")
+        wait_until(lambda: "recorder:2" in json.dumps(orders(cluster)[TITLE]["feeds"]))
+        cluster.switch_off("recorder:1")
+        await_trouble(cluster, "lacks recorder:1, which is away")
+
+
+def test_a_restore_undoes_neither_a_finished_order_nor_a_correction(cluster, film):
+    later = "--name", "Later", "--from", "2099-01-01"
+    cluster.kvod("capture", f"udp://{free_group(cluster)}", *later)
+    record(cluster, film, "--keep", 7)
+    cluster.kvod("capture", "stop", "Later")
+    cluster.kvod("capture", f"rtp://{free_group(cluster)}", *later)
+    cluster.kvod("capture", "stop", TITLE)
+    wait_until(lambda: orders(cluster)[TITLE]["state"] == "recorded"
+               and not any(figures(cluster, number, "blocks") for number in (0, 1)))
+    before = orders(cluster)
+    cluster.empty_the_store()
+    cluster.kvod("restore", cluster.folder / "while-it-waited")
+    wait_until(lambda: orders(cluster) == before)
+
+
+def test_commands_go_by_the_present_name_and_all_count_when_given_at_once(cluster, film):
+    def at_once(*command):
+        with ThreadPoolExecutor(8) as pool:
+            done = pool.map(lambda _: cluster.kvod(*command, expect=None), range(8))
+            return [each.returncode for each in done]
+
+    assert at_once("capture", f"udp://{free_group(cluster)}", "--name", "Later",
+                   "--from", "2099-01-01T00:00Z", "--for", 60).count(0) == 1
+    assert at_once("capture", "extend", "Later", 60) == [0] * 8
+    assert orders(cluster)["Later"]["until"] == "2099-01-01T00:09:00Z"
+
+    record(cluster, film)
+    cluster.kvod("titles", "rename", TITLE, "Final")
+    cluster.kvod("capture", "stop", TITLE, expect=1)
+    cluster.kvod("capture", "stop", "Final")
+    assert pictures_of_the_film(cluster, "Final") == SENT
+
+
+def test_a_block_that_is_damaged_on_every_disk_costs_only_its_own_pictures(cluster, film):
+    record(cluster, film)
+    for log in logs(cluster):
+        with log.open("r+b") as file:
+            while len(header := file.read(40)) == 40:
+                block, size = struct.unpack_from(">iI", header, 8)
+                if block == 2:
+                    file.write(bytes(size))
+                else:
+                    file.seek(size, 1)
+    cluster.kvod("capture", "stop", TITLE)
+    found = pictures_of_the_film(cluster)
+    assert found[:24] + found[36:] == SENT[:24] + SENT[36:]
+    assert orders(cluster)[TITLE]["lost_blocks"] == 1
+
+
+def test_a_group_is_heard_from_its_own_network_alone_also_once_that_is_made_anew(tmp_path, film):
+    url = "udp://239.1.1.1:5000"
+    with Walled(tmp_path, "--recorders", 2) as cluster:
+        def make_the_network_anew():
+            script = ("ip link del feeds; ip link add feeds up type veth peer name far && "
+                      "ip link set far up && ip address add 10.9.0.1/24 dev feeds")
+            subprocess.run([*cluster.enter, "sh", "-c", script], check=True)
+
+        make_the_network_anew()
+        cluster.kvod("capture", *["udp://0.0.0.0:5000"] * 2, "--name", "Unicast")
+        order(cluster, f"{url}?localaddr=10.9.0.2", name="There")
+        order(cluster, url, name="Here")
+        make_the_network_anew()
+        with on_air(film, url, 100, under=cluster.enter):
+            wait_until(lambda: listed(cluster, "Here"))
+        assert {orders(cluster)[name]["state"] for name in ("There", "Unicast")} == {"no feed"}
+        with on_air(film, url, 100, under=cluster.enter, interface="10.9.0.1"):
+            wait_until(lambda: listed(cluster, "There"))
