@@ -6,7 +6,7 @@
 
 namespace kvod::io {
 
-double StrainMeter::read(Time now, Threads threads) {
+double StrainMeter::read(Time now, Threads threads, std::size_t cores) {
   // A process that hardly runs would wait as long with less to do.
   constexpr int kMostWaitsPerRun = 5;
   // On shared cores, waiting hardly grows until they are nearly full. A thread that waits for a
@@ -23,7 +23,8 @@ double StrainMeter::read(Time now, Threads threads) {
     in_all += spent.back().running;
   }
   const Seconds elapsed = to_seconds(now - std::exchange(read_at_, now));
-  double most = 0;
+  // Threads that take turns on few cores can fill them, and yet seldom wait for each other.
+  double most = to_seconds(in_all) / elapsed / static_cast<double>(cores);
   for (const auto& [running, waiting] : spent) {
     const double wait = to_seconds(std::min(waiting, kMostWaitsPerRun * in_all)) / elapsed;
     const double extra = kExtraForLongWaits * std::max(0.0, wait - kLongWait);

@@ -10,8 +10,8 @@ class StrainMeter {
  public:
   using Threads = std::map<std::string, os::ThreadTimes>;
 
-  // Since the last call.
-  double read(Time now, Threads threads);
+  // Since the last call. `cores`: how many the process may run on.
+  double read(Time now, Threads threads, std::size_t cores);
 
  private:
   Threads last_;

@@ -7,10 +7,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-double strain_of(os::ThreadTimes loop, os::ThreadTimes worker) {
+double strain_of(os::ThreadTimes loop, os::ThreadTimes worker, std::size_t cores = 4) {
   StrainMeter meter;
-  meter.read(Time{10s}, {{"1", {}}, {"2", {}}});
-  return meter.read(Time{11s}, {{"1", loop}, {"2", worker}});
+  meter.read(Time{10s}, {{"1", {}}, {"2", {}}}, cores);
+  return meter.read(Time{11s}, {{"1", loop}, {"2", worker}}, cores);
 }
 
 TEST(StrainMeter, ReadsTheBusiestThreadWithItsWaits) {
@@ -21,6 +21,10 @@ TEST(StrainMeter, ReadsTheBusiestThreadWithItsWaits) {
 TEST(StrainMeter, TakesLongWaitsForCoresThatAreNearlyFull) {
   EXPECT_DOUBLE_EQ(strain_of({100ms, 400ms}, {100ms, 300ms}), 0.8);
   EXPECT_DOUBLE_EQ(strain_of({100ms, 800ms}, {100ms, 300ms}), 1);
+}
+
+TEST(StrainMeter, AddsUpThreadsThatShareACore) {
+  EXPECT_DOUBLE_EQ(strain_of({400ms, 100ms}, {400ms, 100ms}, 1), 0.8);
 }
 
 TEST(StrainMeter, DoesNotBlameAProcessThatHardlyRunsForABusyMachine) {

@@ -85,6 +85,22 @@ TEST_F(FiniteCpus, RecoverOnceAllHaveTheirSpeedBack) {
   expect_all_to_play_from(30 + 15);
 }
 
+TEST_F(FiniteCpus, ALoneNodeThatStaysSlowShowsFilmInProportionToItsSpeed) {
+  constexpr double kSpeed = 0.3;
+  strike("access:0", fmt::format("kind = 'slow-cpu', speed = {}", kSpeed));
+  run({"cluster.access_nodes=1", "audience.0.viewers=150"});
+  EXPECT_GT(after_[50].frames - after_[40].frames, 0.8 * kSpeed * 150 * 25 * 10);
+}
+
+TEST_F(FiniteCpus, ASlowServerRefusesWhatItCouldNotSend) {
+  faults_ = "{ at_s = 0, target = 'server:0', kind = 'slow-cpu', speed = 0.09 }";
+  run({"cluster.access_nodes=1", "cluster.servers=1", "cluster.cpu_speed=0.2",
+       "audience.0.viewers=300", "audience.0.arrive_s=[0,40]"});
+  EXPECT_GT(after_.back().refusals, 0);
+  EXPECT_GT(after_.back().watching, 100);
+  EXPECT_EQ(after_.back().gap_frames, 0);
+}
+
 class OneSlowNode : public FiniteCpus, public testing::WithParamInterface<double> {};
 
 TEST_P(OneSlowNode, AmongIdlePeersIsLeftWithNoGap) {

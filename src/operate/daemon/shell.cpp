@@ -128,7 +128,7 @@ void Shell::run(Service& service) {
   tick.set(started_);
   os::ThreadClocks clocks;
   io::Timer weigh(loop_, [&](Time now) {
-    service.note_strain(now, strain_.read(now, clocks.read(now)));
+    service.note_strain(now, strain_.read(now, clocks.read(now), io::count_cores()));
     weigh.set(now + kWeighEvery);
   });
   weigh.set(started_);

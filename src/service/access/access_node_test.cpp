@@ -22,16 +22,32 @@ TEST_F(Node, AdmitsAViewerAndSendsALeadAndThenNormalPlay) {
   EXPECT_EQ(node->sessions_of(SubscriberId{1}, now).at(0).box, box.address);
 }
 
-TEST(StrainedNode, TakesNoNewcomerBeforeItIsLateUnlessItsViewersAreFew) {
-  Cluster cluster(300);
-  const auto strain = [&](double share, Duration length) {
+class StrainedNode : public testing::Test {
+ protected:
+  void strain(double share, Duration length) {
     for (const Time until = cluster.now + length; cluster.now < until; cluster.run(100ms)) {
       cluster.node->note_strain(cluster.now, share);
     }
-  };
-  strain(0.9, 2s);
+  }
+
+  Cluster cluster{300};
+};
+
+TEST_F(StrainedNode, KeepsTimeForACrowdToBreakUp) {
   for (std::uint64_t subscriber = 1; subscriber <= 100; ++subscriber) {
     cluster.viewer(subscriber, 100, 20ms);
+  }
+  cluster.run(10s);
+  strain(0.4, 7s);
+  EXPECT_EQ(cluster.viewer(101, 100).status.granted(), 1);
+  strain(0.7, 7s);
+  EXPECT_EQ(cluster.viewer(102, 100).status.refusal(), "the service is busy");
+}
+
+TEST_F(StrainedNode, TakesNoNewcomerBeforeItIsLateUnlessItsViewersAreFew) {
+  strain(0.9, 2s);
+  for (std::uint64_t subscriber = 1; subscriber <= 100; ++subscriber) {
+    cluster.viewer(subscriber, static_cast<BlockIndex>(3 * subscriber), 20ms);
   }
   cluster.run(1s);
   ASSERT_EQ(cluster.status().sessions, 100);

@@ -98,7 +98,12 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
                          .late = cpu_.is_late(),
                          .limited = cpu_.is_limited(),
                          .strained = processors_.is_strained(),
-                         .spent = processors_.is_spent()});
+                         .spent = processors_.is_spent(),
+                         .misses_pictures = sender_.misses_pictures(now)});
+  if (governor_.sheds_streams(now)) {
+ cpu_.shed(lasting_of(policy_.figures(now)), capacity::Governor::length_of_beat(lag));
+}
+  if (governor_.takes_streams_back()) cpu_.take_back();
   const capacity::Allowance allowance = this->allowance(now);
   orders.padding = std::min({orders.padding, processors_.capacity(), allowance.with_starts});
   // The sender keeps the link's pace, since a late node must send much in each of its few turns.

@@ -22,10 +22,13 @@ constexpr Duration kTimeToHearOthers = 600ms;
 
 }  // namespace
 
+Duration Governor::length_of_beat(Duration lag) {
+  return kBeat + std::clamp<Duration>(lag, 0ms, 2 * kBeat);
+}
+
 void Governor::review(Time now, const Signs& signs) {
   signs_ = signs;
-  // One long hold-up counts for little, since it is over.
-  const Duration beat = kBeat + std::clamp<Duration>(signs.lag, 0ms, 2 * kBeat);
+  const Duration beat = length_of_beat(signs.lag);
   const bool is_short = signs.late || signs.strained;
   short_for_ = std::clamp<Duration>(short_for_ + (is_short ? beat : -beat / 2), 0s, 2 * kHiccup);
   pace_ = judge(now);
@@ -53,7 +56,14 @@ void Governor::stood_still(Time now, Duration pause) {
 // The boxes' leads cover a hiccup, if all share it. After a standstill they wait for all their
 // film.
 bool Governor::rations_film(Time now) const {
-  return pace_ == Pace::kOverloaded && signs_.limited && now >= catches_up_until_;
+  return (pace_ == Pace::kOverloaded || signs_.misses_pictures) && signs_.limited && now >= catches_up_until_;
 }
+
+bool Governor::sheds_streams(Time now) const {
+  return signs_.misses_pictures && signs_.crowd && (signs_.late || signs_.held_up >= kNoticed) &&
+         now >= catches_up_until_;
+}
+
+bool Governor::takes_streams_back() const { return !signs_.late && signs_.held_up < kBeat; }
 
 }  // namespace kvod::capacity

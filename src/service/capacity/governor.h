@@ -14,6 +14,8 @@ namespace kvod::capacity {
 class Governor {
  public:
   static constexpr Duration kBeat = std::chrono::milliseconds(50);
+  // What a beat that came so late counts for. One long hold-up counts for little, since it is over.
+  static Duration length_of_beat(Duration lag);
 
   // What the node's meters say at one beat.
   struct Signs {
@@ -24,6 +26,7 @@ class Governor {
     bool limited = false;   // it has given up streams because they were
     bool strained = false;  // its busiest thread has next to no time to spare
     bool spent = false;     // and its own viewers may be the cause
+    bool misses_pictures = false;  // much of its film has yet to go when it should be shown
   };
 
   // How the node stands beside the rest of the cluster.
@@ -52,6 +55,10 @@ class Governor {
   bool holds_starts() const { return signs_.late && signs_.spent; }
   // Not all film can be sent, so the sender chooses that which will be of most use.
   bool rations_film(Time now) const;
+  // Not even that is enough, here or at the servers. The newest viewers give up their streams, and
+  // wait for them as after a failure, so that the rest have all of their film.
+  bool sheds_streams(Time now) const;
+  bool takes_streams_back() const;
   // Patience is for lateness that is shared. A node that stays late by itself stands aside, so that
   // its boxes leave as they would a dead one, while they still have film in hand.
   bool stands_aside(Time now) const { return now < aside_until_; }

@@ -96,6 +96,7 @@ struct Occupancy {
   Rate processors = capacity::kAmpleProcessors;  // the work that they can do
   Rate sessions;     // the work of its own viewers, beside their streams
   Rate guests_work;  // streams included; not told
+  Rate in_crowds;    // the streams that viewers who watch together would need apart; not told
 };
 
 // Access nodes have no links with each other, so a server passes this on.

@@ -28,6 +28,10 @@ class CpuMeter {
   void note_backlog();
   // After each lag, while it is late.
   void lower(const Load& load);
+  // After each lag, while its film misses its pictures. It gives up a little of what it has leased.
+  void shed(Rate leased, Duration elapsed);
+  // After each lag, while it and its servers keep up. A little of what it has shed may come back.
+  void take_back();
 
   bool is_late() const;
   bool is_limited() const { return capacity_ != Rate::unlimited(); }
@@ -39,6 +43,7 @@ class CpuMeter {
   Duration lag_{};  // the mean of the last few
   Rate capacity_ = Rate::unlimited();
   Rate lowered_to_;
+  Rate shed_from_;       // zero once it has taken all back
   int swamped_for_ = 0;  // beats
 };
 

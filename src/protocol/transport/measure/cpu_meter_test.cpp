@@ -41,5 +41,23 @@ TEST(CpuMeter, ASwampedNodeShedsOnlyIfItHasPeers) {
   }
 }
 
+TEST(CpuMeter, ShedsMostOfItsStreamsInSecondsAndTakesThemBackEverMoreSlowly) {
+  CpuMeter meter;
+  for (int beat = 0; beat < 200; ++beat) meter.shed(std::min(kReserved, meter.capacity()), 50ms);
+  EXPECT_EQ(meter.capacity(), kReserved / 8);
+  run(meter, 100, 0ms);
+  EXPECT_EQ(meter.capacity(), kReserved / 8) << "its servers may still be late";
+  const auto regained_in_a_second = [&meter] {
+    const Rate before = meter.capacity();
+    for (int beat = 0; beat < 20; ++beat) meter.take_back();
+    return meter.capacity() - before;
+  };
+  const Rate first = regained_in_a_second();
+  EXPECT_LT(first, kReserved / 2);
+  for (int second = 0; second < 5; ++second) EXPECT_LT(regained_in_a_second(), first);
+  run(meter, 70, 0ms);
+  EXPECT_FALSE(meter.is_limited());
+}
+
 }  // namespace
 }  // namespace kvod::transport

@@ -140,6 +140,11 @@ bool Sender::gains_slowly(Time now, sharing::RiderId id) const {
 
 bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets,
                     bool second_source) {
+  // Whole blocks are then missing because they are late, and second copies would make them later.
+  if (packets.empty() && name.track == Track::kPlay && shares_.is_rationed() &&
+      misses_pictures(now)) {
+    return false;
+  }
   Client& client = clients_.at(id);
   order::Ask ask{id,
                  name,

@@ -28,8 +28,8 @@ constexpr Duration kGrace = 500ms;
 // No block that came from its source in time is still going out so long after the next fell due.
 constexpr Duration kArrears = 400ms;
 constexpr Duration kArrearsPoll = 100ms;
-// A block falls due a lead before it is shown, and its box stalls for as long again at most.
-constexpr Seconds kStaleAfter = 2 * sharing::kLead;
+// A block falls due a lead before it is shown, and its box stalls for 1.8 s at most.
+constexpr Seconds kStaleAfter = sharing::kLead + 1.8;
 // An advance walks all the riders, and in a storm some change in every tick. So a stream rests a
 // tick for so many of them, which keeps its walks to about a hundredth of the time.
 constexpr std::ptrdiff_t kRidersForATick = 200;
@@ -133,7 +133,7 @@ Stream::Outcome Stream::advance(Time now) {
   if (awaits_crowd(now)) return {again_ = now + kLookAgain};
   release_due(now);
   skip_what_nobody_can_use(now);
-  if (is_rationed_at_server()) skip_stale_backlogs(now);
+  if (around_.shares.is_rationed()) skip_stale_backlogs(now);
   Outcome outcome{regroup(now)};
   if (is_in_arrears(now)) outcome.again = std::min(outcome.again, now + kArrearsPoll);
   look_ahead(now);
@@ -204,8 +204,12 @@ void Stream::release_due(Time now) {
 void Stream::release(Time now, BlockIndex block) {
   // Those who were not in the group when it was held up do not wait for it.
   const bool late = is_in_arrears(now);
+  // A node that rations its film has no time for copies, nor to read every box's confirmation.
+  const bool trusts = around_.shares.is_rationed() && around_.hop.to_boxes();
   const auto hears = [&](const Ride& ride) {
-    return ride.wanted.contains(block) && ride.hears_group(now) && (!late || awaits_group(ride));
+    if (!ride.wanted.contains(block)) return false;
+    if (trusts) return ride.joined_in != 0 && ride.rider.receiver.hears_groups();
+    return ride.hears_group(now) && (!late || awaits_group(ride));
   };
   const bool shared =
       std::ranges::distance(rides() | std::views::filter(hears) | std::views::take(2)) == 2;
@@ -221,6 +225,9 @@ void Stream::release(Time now, BlockIndex block) {
     }
   }
   payee_ = payee;
+  const Seconds wait =
+      shared ? wait_of(now, group_->backlog) : wait_of(now, payee->backlog, payee->boarded_at);
+  around_.arrears.note(now, wait >= sharing::kLead);
   const BlockRange one{block, block + 1};
   const order::Grant lease =
       grant(shared ? group_->backlog : payee->backlog, course_.due_at(block + 1), kGrace);
@@ -266,21 +273,46 @@ void Stream::skip_what_nobody_can_use(Time now) {
   }
 }
 
+// For how long the backlog's first block could have been sent.
+Seconds Stream::wait_of(Time now, const Consignment& backlog, Time boarded_at) const {
+  if (backlog.empty() || course_.phase == Phase::already()) return 0;
+  return to_seconds(now - std::max(boarded_at, course_.due_at(backlog.first())));
+}
+
 bool Stream::is_rationed_at_server() const {
   return around_.shares.is_rationed() && !around_.hop.to_boxes();
 }
 
-// A server knows no picture, and would send its oldest film first for ever. A ride goes on from the
-// newest block, since only that gives its viewers a lead again.
 void Stream::skip_stale_backlogs(Time now) {
-  if (course_.phase == Phase::already()) return;
   for (Ride& ride : rides()) {
-    if (ride.backlog.empty() || ride.backlog.first() >= head_ - 1) continue;
-    const Time waits_since = std::max(ride.boarded_at, course_.due_at(ride.backlog.first()));
-    if (now < waits_since + to_duration(kStaleAfter)) continue;
-    ++around_.depot.counters["backlogs_stale"];
-    ride.backlog.skip_to(head_ - 1);
+    if (wait_of(now, ride.backlog, ride.boarded_at) < kStaleAfter) continue;
+    skip_to_a_lead(now, ride.backlog, picture_of(ride));
   }
+  if (!group_ || wait_of(now, group_->backlog) < kStaleAfter) return;
+  std::vector<Phase> pictures;
+  for (const Ride& ride : rides()) {
+    if (awaits_group(ride)) pictures.push_back(picture_of(ride));
+  }
+  if (pictures.empty()) return;
+  const auto middle = pictures.begin() + std::ssize(pictures) / 2;
+  std::ranges::nth_element(pictures, middle);
+  skip_to_a_lead(now, group_->backlog, *middle);
+}
+
+// A server knows no picture, and takes it to be as near as it may be.
+Phase Stream::picture_of(const Ride& ride) const {
+  return ride.rider.receiver.picture().value_or(course_.phase - sharing::kLead);
+}
+
+// A lease only keeps up, so film that the picture has passed would stay behind it for good.
+void Stream::skip_to_a_lead(Time now, Consignment& backlog, Phase picture) {
+  if (course_.shown_at(backlog.first(), picture) >= now) return;
+  const BlockIndex with_a_lead =
+      std::min(head_ - 1, course_.unshown(now + to_duration(sharing::kLead), picture));
+  if (with_a_lead <= backlog.first()) return;
+  ++around_.depot.counters["backlogs_stale"];
+  skipped_ = {backlog.first(), with_a_lead};
+  backlog.skip_to(with_a_lead);
 }
 
 bool Stream::awaits_crowd(Time now) const {
@@ -384,6 +416,7 @@ void Stream::seat(Time now, Ride& ride, bool member) {
 bool Stream::route(Time now, sharing::RiderId rider, order::Ask& ask, bool congested) {
   const Ride& ride = ride_of(rider);
   const BlockIndex block = ask.name.index;
+  if (ask.packets.empty() && around_.shares.is_rationed() && skipped_.contains(block)) return false;
   if (!group_ || !ride.multicast.contains(block)) {
     const bool held = block >= head_ && ride.wanted.contains(block) && course_.due_at(block) <= now;
     if (held || ride.backlog.is_still_to_send(block, ask.packets)) return false;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <ranges>
 
+#include "protocol/transport/measure/arrears.h"
 #include "protocol/transport/send/group_pool.h"
 #include "protocol/transport/send/link_shares.h"
 #include "protocol/transport/send/rider.h"
@@ -30,6 +31,7 @@ class Stream : public Timer {
     GroupListener& listener;
     GroupPool groups;
     std::uint64_t groups_formed = 0;  // they go to the lanes in turn
+    Arrears arrears{};
   };
 
   struct Outcome {
@@ -117,8 +119,11 @@ class Stream : public Timer {
   void choose_trains(Time now);
   bool is_in_arrears(Time now) const;
   void skip_what_nobody_can_use(Time now);
+  Seconds wait_of(Time now, const Consignment& backlog, Time boarded_at = Time::min()) const;
   bool is_rationed_at_server() const;
   void skip_stale_backlogs(Time now);
+  Phase picture_of(const Ride& ride) const;
+  void skip_to_a_lead(Time now, Consignment& backlog, Phase picture);
   bool awaits_group(const Ride& ride) const;
   void seat(Time now, Ride& ride, bool member);
 
@@ -126,6 +131,7 @@ class Stream : public Timer {
   Course course_;
   const Timeline& timeline_;
   BlockIndex head_;  // the next block to fall due
+  BlockRange skipped_;  // most lately, as too late to show
   BlockIndex expected_until_ = 0;
   bool running_ = false;
   bool closed_ = false;

@@ -84,6 +84,7 @@ void Reservations::describe(Occupancy& node) const {
     (is_peer ? node.guests_work : node.sessions) += home.viewers * capacity::kSessionWork;
   }
   node.scattering = std::min(kMostForScattering, in_crowds_.value());
+  node.in_crowds = in_crowds_.value();
   node.repair = unleased_repair_.value();
   node.absent = absences_.streams();
   node.paused = paused_.value();

@@ -13,6 +13,9 @@ constexpr double kLostSharing = 0.3;
 constexpr double kLanding = 1.5;
 // Newcomers leave this share of the processors' time to controls.
 constexpr double kTimeForControls = 0.1;
+// A crowd costs next to nothing until most of it presses at once. Each then needs a start and a
+// patch, which over the twenty seconds that it may wait cost this share of a stream's work.
+constexpr double kTimeForAStorm = 1.0 / 3;
 // Lasting work leaves this share to starts, except while a failure's guests land.
 constexpr double kTimeForStarts = 0.07;
 
@@ -89,6 +92,7 @@ Slack slack_of(const HubReports& hub, Priority priority) {
   const Shares own = shares_of(hub.own, sharing, for_newcomer);
   Slack slack;
   slack.time.here = own.time.free() - node.guests_work - kTimeForStarts * node.processors;
+  if (for_newcomer) slack.time.here -= kTimeForAStorm * node.in_crowds;
   // A node with no peer must be able to take its own viewers back after a restart. Nor has it any
   // room for a peer's viewers that repair could take.
   if (hub.peers.empty()) {
