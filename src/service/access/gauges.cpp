@@ -101,8 +101,8 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
                          .spent = processors_.is_spent(),
                          .misses_pictures = sender_.misses_pictures(now)});
   if (governor_.sheds_streams(now)) {
- cpu_.shed(lasting_of(policy_.figures(now)), capacity::Governor::length_of_beat(lag));
-}
+    cpu_.shed(lasting_of(policy_.figures(now)), capacity::Governor::length_of_beat(lag));
+  }
   if (governor_.takes_streams_back()) cpu_.take_back();
   const capacity::Allowance allowance = this->allowance(now);
   orders.padding = std::min({orders.padding, processors_.capacity(), allowance.with_starts});
@@ -115,6 +115,7 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   limits.processors = processors_.capacity();
   limits.allowance = allowance;
   limits.short_of_time = governor_.is_short_of_time();
+  limits.held_up = governor_.delays_film(now);
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

@@ -53,10 +53,16 @@ void Governor::stood_still(Time now, Duration pause) {
   catches_up_until_ = now + kCatchUpInPauses * pause;
 }
 
+bool Governor::delays_film(Time now) const {
+  return is_short_of_time() && (signs_.limited || signs_.misses_pictures ||
+                                signs_.held_up >= kNoticed || now < catches_up_until_);
+}
+
 // The boxes' leads cover a hiccup, if all share it. After a standstill they wait for all their
 // film.
 bool Governor::rations_film(Time now) const {
-  return (pace_ == Pace::kOverloaded || signs_.misses_pictures) && signs_.limited && now >= catches_up_until_;
+  return (pace_ == Pace::kOverloaded || signs_.misses_pictures) && signs_.limited &&
+         now >= catches_up_until_;
 }
 
 bool Governor::sheds_streams(Time now) const {

@@ -42,9 +42,11 @@ class Governor {
   // The process has stood still for so long, and those whom it serves have waited for it.
   void stood_still(Time now, Duration pause);
 
-  // The node drops stale requests, leaves its sharing as it is, takes no guest whose own node is
-  // alive, and lets a box that asks again keep the film that is on its way.
+  // The node drops stale requests, leaves its sharing as it is, and takes no guest whose own node
+  // is alive.
   bool is_short_of_time() const { return pace_ != Pace::kPunctual; }
+  // Film that a box lacks is likely on its way, so the box keeps its ride if it asks again.
+  bool delays_film(Time now) const;
   bool is_catching_up() const { return pace_ == Pace::kCatchingUp; }
   bool is_busy() const { return pace_ >= Pace::kBusy; }
   bool peers_are_short_too() const { return is_short_of_time() && !neighbors_.peers_have_time; }

@@ -25,6 +25,7 @@ struct AccessLimits {
   Rate processors = capacity::kAmpleProcessors;  // the work that they can do
   capacity::Allowance allowance;
   bool short_of_time = false;  // so better sharing can wait, and peers should send it nobody
+  bool held_up = false;        // for so long that this may be why a picture has stopped
 
   bool operator==(const AccessLimits&) const = default;
 };

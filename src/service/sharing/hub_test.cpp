@@ -60,7 +60,7 @@ TEST_F(Hub, OnceANodeHasLeftItTheRestKeepNoControlWaitingForASecondFailure) {
   EXPECT_NEAR(watcher(0, 104).picture->position_at(region.now), 601, 0.2);
 }
 
-TEST_F(Hub, ExpectedToFailABoxThatHasLostItsFilmIsSentItAgainByANodeThatIsBusyButPunctual) {
+TEST_F(Hub, ABoxThatHasLostItsFilmIsSentItAgainByANodeThatIsBusyButPunctual) {
   join(3);
   for (int count = 0; count < 10; ++count) ASSERT_TRUE(admits(0));
   for (const int viewer : {101, 102, 103, 104}) region.press(0, viewer, Mode::kPlay, 700, 4);
@@ -81,9 +81,23 @@ TEST_F(Hub, ExpectedToFailABoxThatHasLostItsFilmIsSentItAgainByANodeThatIsBusyBu
   starved.wanted.renews = true;
   policy.control(region.now, ViewerId{1}, starved.wanted);
   region.run(500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starved.received.contains(kFilm.timeline.block_of(frame))),
-                          "received");
+  EXPECT_TRUE(starved.received.contains(kFilm.timeline.block_of(frame)));
   EXPECT_EQ(policy.figures(region.now).waiting_controls, 1);
+}
+
+TEST_F(Hub, ALateNodeBeginsOneStartAtATime) {
+  join(3);
+  for (int count = 0; count < 4; ++count) ASSERT_TRUE(admits(0));
+  region.run(5s);
+  AccessLimits limits = limits_of(0, 3);
+  limits.allowance = {.reserved = limits.streams, .with_starts = limits.streams};
+  AccessPolicy& policy = region.nodes[0].policy;
+  policy.set_limits(region.now, limits);
+  for (const int viewer : {1, 2, 3}) region.press(0, viewer, Mode::kPlay, 300.0 * viewer + 11);
+  for (const Time until = region.now + 5s; region.now < until; region.run(20ms)) {
+    EXPECT_LE(policy.figures(region.now).starting_streams, kUsualLine);
+  }
+  EXPECT_EQ(policy.figures(region.now).waiting_controls, 0);
 }
 
 TEST_F(Hub, ANodeThatStartsBesideADeadPeerKeepsNoRoomForIt) {

@@ -130,7 +130,7 @@ class Stream : public Timer {
   Surroundings& around_;
   Course course_;
   const Timeline& timeline_;
-  BlockIndex head_;  // the next block to fall due
+  BlockIndex head_;     // the next block to fall due
   BlockRange skipped_;  // most lately, as too late to show
   BlockIndex expected_until_ = 0;
   bool running_ = false;

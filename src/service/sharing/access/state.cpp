@@ -13,6 +13,10 @@ constexpr Duration kRebootsYield = 2s;
 constexpr Seconds kWorthCorrecting = 0.25;
 constexpr double kMostDrift = 0.002;
 
+bool is_overbooked(const Plant& plant) {
+  return plant.hub().slack(plant.occupancy(), Priority::kControl).time.least() < kOneStream;
+}
+
 }  // namespace
 
 AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects& effects)
@@ -111,20 +115,25 @@ void AccessPolicy::State::control(Time now, Viewer& viewer, const Command& comma
   // nowhere else, whatever the box says.
   const bool brought =
       !std::exchange(viewer.has_pressed, true) && viewer.standing != Standing::kNewcomer;
+  const bool plays_on = command.renews && command.mode == Mode::kPlay;
+  // A box that has lost its film takes more processor time than one that plays, so it is not left
+  // behind the controls that wait for such time.
+  const bool stands = !viewer.plays() || (plays_on && !limits_.held_up && is_overbooked(plant_));
   requests_.add(viewer,
                 {.command = command,
                  .priority = Priority::kControl,
                  .since = now,
                  .turn = brought ? now - command.waited : now,
-                 .plays_on = command.renews && command.mode == Mode::kPlay,
-                 .still = viewer.admitted && !viewer.plays() && command.mode != Mode::kPause},
+                 .plays_on = plays_on,
+                 .still = viewer.admitted && stands && command.mode != Mode::kPause},
                 now);
 }
 
 // A box whose picture has stopped asks for a new start. If the cause is that this node is late, its
 // film is in the queue already, and a start would only throw that away and make the node later.
+// A node that is only busy sends its film in time, so there the film has been lost.
 bool AccessPolicy::State::rides_on(Time now, Viewer& viewer, const Command& command) {
-  if (!limits_.short_of_time || !viewer.plays() || viewer.request) return false;
+  if (!limits_.held_up || !viewer.plays() || viewer.request) return false;
   const Seconds behind = viewer.position(now) - viewer.film->timeline.time_of(command.frame);
   const bool stopped_with_node = command.ends_outage && viewer.may_have_stood > 0;
   // It may have stood for as long again, while it waited to be heard.
