@@ -28,6 +28,25 @@
 
 `Rationing.*`, `StrainedNode.KeepsTimeForACrowdToBreakUp`, `StrainMeter.AddsUp*`, `CpuMeter.Sheds*`, `Hub.ALateNodeBeginsOneStartAtATime`, `Hub.ABoxThatHasLostItsFilm*`, `FiniteCpus.ALoneNodeThatStaysSlow*`, `FiniteCpus.ASlowServerRefuses*` and `SaturatedServer.AllSettle*`.
 
+## Run
+
+On 32 quiet cores. The first three rows were run before the last changes to shedding, and the small cases ran six at a time.
+
+| Case | Result |
+|---|---|
+| largest-node, once | 16,780 viewers and no gap. `isolation` was broken 51 times |
+| hub-of-two-storm, once | 8,742 viewers, and every promise kept |
+| The ramp on 12 cores, twice | 31,204 and 33,078 viewers, with no collapse |
+| 70,000 viewers, stopped for 1 s and for 5 s, once | No gap from 15 s after each stop |
+| The storm on a small full node, four times | No gap. The longest control took 5.6 to 10.1 s |
+| A node that shares its core with three loops, and with eight | 99 and 100% of frames shown; 33 and 65% |
+| A node that loses its core in a storm | 0 and 8 frames in gaps from 15 s on. With half as many viewers again on offer, 163,678: **not cured** |
+| Servers that lose their core, three times | 17 to 52% of frames shown from 15 s on: **not cured** |
+
+Servers with little to spare fill up again as shed streams come back, since each needs a start and nodes hear only of lateness, not of strain. Shedding for late servers may do more harm than good: the patched 4.0.0, which did not shed, recovered fully on another machine.
+
+The violations of `silence` that we traced were of a viewer who was admitted as the servers slowed. An opening names no gap, so the box said nothing until it was interrupted, 10 s later.
+
 ## Cost
 
 Nodes with crowds, and strained servers, admit fewer viewers. A storm's controls wait longer. A node that stays too slow stops its newest viewers.

@@ -1,6 +1,7 @@
 // Whole clusters on finite processors.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -99,6 +100,18 @@ TEST_F(FiniteCpus, ASlowServerRefusesWhatItCouldNotSend) {
   EXPECT_GT(after_.back().refusals, 0);
   EXPECT_GT(after_.back().watching, 100);
   EXPECT_EQ(after_.back().gap_frames, 0);
+}
+
+TEST_F(FiniteCpus, ExpectedToFailNearlyFullServersRecoverSoonAfterASlowSpell) {
+  for (const char* server : {"server:0", "server:1", "server:2"}) {
+    faults_ +=
+        fmt::format("{{ at_s = 20, target = '{}', kind = 'slow-cpu', speed = 0.03 }},", server);
+    strike(server, "kind = 'slow-cpu', speed = 0.005, for_s = 5");
+  }
+  run({"cluster.access_nodes=1", "cluster.cpu_speed=0.2", "audience.0.viewers=150"});
+  ASSERT_EQ(after_[25].gap_frames, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after_.back().gap_frames, after_[30 + 15].gap_frames),
+                          "gap_frames");
 }
 
 class OneSlowNode : public FiniteCpus, public testing::WithParamInterface<double> {};
