@@ -11,6 +11,7 @@ A break is now also made when only the pictures stop, and when a recorded PID le
 Holding an unfinished picture back would be simpler, and was not built: nothing marks a picture's end, so each dropout would lose its last one.
 
 A later tester, also a model, found that a pause of the recorder for 0.6 s put pictures out of order. Since orders had come to share a socket, the wait for a datagram ran out before the socket's thread had woken. That still makes a break, which the reel now takes back like any other.
+A model that tested this fix found two mistakes in it. A leap of the counter that a splicer declares was taken for a loss. And a copy that came 16 packets late kept the count, and so passed. Such a packet is now held until the next new one shows whether it was a copy or filler.
 
 **Cost.** A datagram of RTP that is truly lost holds that recorder up for 0.2 s. After a break, up to two groups are decoded again. A loss of exactly 16 packets of a PID still shows only if the decoder reports it.
 

@@ -313,6 +313,44 @@ TEST_P(AFeed, WhoseEncoderChangesAtTheStartHasTheNewOnesFormat) {
   EXPECT_EQ(recording.pictures, numbers(0, static_cast<int>(recording.pictures.size())));
 }
 
+TEST_P(AFeed, ThatAlsoComesByASlowerPathIsFlawless) {
+  const Feed packets = in_packets(grainy_feed(GetParam()));
+  Feed feed;
+  std::deque<Bytes> slower;
+  for (const Burst& packet : packets) {
+    feed.push_back(packet);
+    if (pid_of(packet.bytes) == kPicturePid) slower.push_back(packet.bytes);
+    if (slower.size() < 16) continue;  // so that each copy has the next counter
+    feed.push_back({packet.at, slower.front()});
+    slower.pop_front();
+  }
+  expect_flawless(record({feed}, kLength));
+}
+
+TEST_P(AFeed, WhoseCounterLeapsWhereItSaysSoIsFlawless) {
+  Feed feed = in_packets(grainy_feed(GetParam()));
+  const auto splice = find_picture(feed, 120);
+  splice->bytes[5] |= 0x80;
+  for (Burst& packet : std::span(splice, feed.end())) {
+    if (pid_of(packet.bytes) == kPicturePid) packet.bytes[3] ^= 8;
+  }
+  expect_flawless(record({feed}, kLength));
+}
+
+TEST(Continuity, PassesFillerThoughItRepeatsItself) {
+  Continuity continuity;
+  Bytes sent;
+  Bytes passed;
+  for (int number = 0; number < 100; ++number) {
+    Bytes packet(kPacketBytes, 0);
+    packet[3] = 0x10 | number % 16;
+    packet.back() = number == 99 ? 1 : 0;
+    sent.insert(sent.end(), packet.begin(), packet.end());
+    continuity.pass(packet, 0, passed);
+  }
+  EXPECT_EQ(passed, sent);
+}
+
 INSTANTIATE_TEST_SUITE_P(Groups, AFeed, testing::Values(12, 40));
 
 }  // namespace

@@ -16,19 +16,49 @@ constexpr std::uint8_t kErrorBit = 0x80;  // a receiver sets it where it could n
 constexpr std::uint8_t kScramblingBits = 0xC0;
 constexpr std::size_t kRemembered = 256;  // packets, and losses
 
+// The discontinuity_indicator, which a splicer sets.
+bool declares_a_leap(ByteView packet) {
+  return ts::adaptation_bytes(packet) > 1 && (packet[5] & 0x80) != 0;
+}
+
 }  // namespace
 
-// Filler repeats itself too, so a packet counts as a copy only if it also breaks the count.
-void Continuity::pass(ByteView packet, std::int64_t position, Bytes& out) {
-  const ByteView payload = ts::payload_of(packet);
+// A packet that has come before and breaks the count is a copy. One that keeps the count may be a
+// copy too, or filler or silence, and the counter of the next new packet shows which.
+void Continuity::pass(ByteView packet, std::int64_t origin, Bytes& out) {
   if ((packet[3] & ts::kHasPayload) == 0) return;
   const int counter = packet[3] % kCounters;
-  const std::size_t hash = hash_of(payload) + counter;
-  const bool follows = !counter_ || counter == (*counter_ + 1) % kCounters;
-  if (!follows && std::ranges::count(latest_, hash) > 0) return;
-  counter_ = counter;
+  const std::size_t hash = hash_of(ts::payload_of(packet)) + counter;
+  const auto doubtful = static_cast<int>(doubtful_.size());
+  const int surplus = (counter_.value_or(0) + doubtful + 1 + kCounters - counter) % kCounters;
+  if (std::ranges::count(latest_, hash) > 0) {
+    if (surplus == 0) doubtful_.emplace_back(packet.begin(), packet.end());
+    if (doubtful_.size() > kRemembered) {
+      were_copies_ = false;
+      release(origin, out);
+    }
+    return;
+  }
   latest_.push_back(hash);
   if (latest_.size() > kRemembered) latest_.pop_front();
+  if (surplus <= doubtful && !declares_a_leap(packet)) doubtful_.resize(doubtful - surplus);
+  if (doubtful > 0) were_copies_ = doubtful_.empty();
+  release(origin, out);
+  admit(packet, origin + std::ssize(out), out);
+}
+
+void Continuity::release(std::int64_t origin, Bytes& out) {
+  if (were_copies_) doubtful_.clear();
+  for (const Bytes& packet : std::exchange(doubtful_, {})) {
+    admit(packet, origin + std::ssize(out), out);
+  }
+}
+
+void Continuity::admit(ByteView packet, std::int64_t position, Bytes& out) {
+  const int counter = packet[3] % kCounters;
+  const bool follows =
+      !counter_ || counter == (*counter_ + 1) % kCounters || declares_a_leap(packet);
+  counter_ = counter;
   if ((packet[3] & kScramblingBits) == 0) ++clear_packets_;
 
   if (!follows) losses_.push_back(unit_position_);

@@ -14,8 +14,10 @@ enum class Loss : std::uint8_t { kNone, kBefore, kWithin };
 // A position counts the bytes that have been passed on, of all PIDs.
 class Continuity {
  public:
-  // Adds the transport packet to `out`, whose end is at `position`, unless it has come before.
-  void pass(ByteView packet, std::int64_t position, Bytes& out);
+  // Adds the transport packet to `out`, which begins at the position `origin`, unless it is a copy.
+  void pass(ByteView packet, std::int64_t origin, Bytes& out);
+  // Adds the packets that are held because they may be copies, unless the last such were.
+  void release(std::int64_t origin, Bytes& out);
   // The demultiplexer has given up the unit that it had begun. If more of that unit comes, all of
   // it is passed again.
   void note_flush() { was_flushed_ = true; }
@@ -27,6 +29,10 @@ class Continuity {
   std::int64_t clear_packets() const { return clear_packets_; }  // that are not scrambled
 
  private:
+  void admit(ByteView packet, std::int64_t position, Bytes& out);
+
+  std::vector<Bytes> doubtful_;
+  bool were_copies_ = false;
   std::optional<int> counter_;
   std::deque<std::size_t> latest_;  // the hash of each packet
   Bytes unit_;

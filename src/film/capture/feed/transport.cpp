@@ -14,7 +14,7 @@ std::size_t Transport::read(std::span<std::uint8_t> out) {
     ready_.clear();
     read_ = 0;
   }
-  while (ready_.empty() && next_tables_.empty()) {
+  while (ready_.empty() && next_tables_.empty() && !is_silent_) {
     ByteView rest = heard_;
     for (ByteView packet; next_tables_.empty() && !(packet = next_packet(rest)).empty();) {
       pass(packet);
@@ -22,8 +22,14 @@ std::size_t Transport::read(std::span<std::uint8_t> out) {
     heard_.erase(heard_.begin(), heard_.end() - std::ssize(rest));
     if (!ready_.empty() || !next_tables_.empty()) break;
     const ByteView got = out.first(source_(out));
-    if (got.empty()) return 0;
+    if (got.empty()) {
+      is_silent_ = true;
+      break;
+    }
     heard_.insert(heard_.end(), got.begin(), got.end());
+  }
+  if (is_silent_ || !next_tables_.empty()) {
+    for (auto& [pid, stream] : streams_) stream.release(position_, ready_);
   }
   const std::size_t count = std::min(out.size(), ready_.size() - read_);
   std::ranges::copy(ByteView(ready_).subspan(read_, count), out.begin());
@@ -33,6 +39,7 @@ std::size_t Transport::read(std::span<std::uint8_t> out) {
 }
 
 bool Transport::resume() {
+  is_silent_ = false;
   for (auto& [pid, stream] : streams_) stream.note_flush();
   if (next_tables_.empty() || !ready_.empty()) return false;
   ready_ = std::exchange(next_tables_, {});
@@ -80,7 +87,7 @@ void Transport::pass(ByteView packet) {
   next_tables_ = tables_.inspect(packet);
   if (!next_tables_.empty()) return;
   if (const auto stream = streams_.find(pid); stream != streams_.end()) {
-    stream->second.pass(packet, position_ + std::ssize(ready_), ready_);
+    stream->second.pass(packet, position_, ready_);
   } else if (pid != kServicesPid) {
     ready_.insert(ready_.end(), packet.begin(), packet.end());
   }

@@ -37,7 +37,8 @@ class Transport {
   Bytes ready_;
   std::size_t read_ = 0;  // of those bytes
   std::int64_t position_ = 0;
-  Bytes next_tables_;  // empty until the stretch ends
+  bool is_silent_ = false;  // the source has given 0
+  Bytes next_tables_;       // empty until the stretch ends
 };
 
 }  // namespace kvod::capture
