@@ -5,6 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A restore cut a live edition from 840 frames to 12, or lost its `--keep` | Recorders forgot a finished order | Every recorder remembers every order, and puts it back |
+| With that cure, `--keep` was still lost if the recorders restarted too | Only the order named the ordinary edition | Finishing finds it in the film, as the one with no master |
 | A restore revived an order for the wrong channel, and dropped its correction | `stop` left no trace | The order stays, marked as called off |
 | With the store and both recorders lost, chunks never became a film | Only those had the order | Voters keep a copy, without its key |
 | After a rename, `capture stop` ended the wrong programme | It went by the order's name | It goes by the catalog's |

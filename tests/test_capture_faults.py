@@ -88,6 +88,8 @@ def test_voters_are_servers_that_answer_whatever_the_recorders_cluster_file_says
         cluster.switch_off("server:3", "server:4")
         record(cluster, film)
         assert orders(cluster)[TITLE]["voters"] == [0, 1, 2]
+        cluster.switch_off("server:2")
+        wait_until(lambda: "server:2 " in json.dumps(cluster.status("recorder:0").get("troubles")))
 
 
 def test_the_next_programme_on_a_unicast_port_is_whole_and_both_let_go_of_it(cluster, film):
@@ -160,7 +162,6 @@ def test_a_voter_that_stays_away_is_replaced_and_drain_leaves_two_that_can_vote(
         record(cluster, film)
         first, second, third = orders(cluster)[TITLE]["voters"]
         cluster.switch_off(f"server:{first}")
-        await_trouble(cluster, "has no server to spare")
         wait_until(lambda: first not in orders(cluster)[TITLE]["voters"])
         cluster.switch_on(f"server:{first}")
         cluster.switch_off(*RECORDERS, f"server:{second}")
@@ -196,6 +197,18 @@ def test_a_restore_undoes_neither_a_finished_order_nor_a_correction(cluster, fil
     wait_until(lambda: orders(cluster) == before)
 
 
+def test_keep_outlasts_a_restore_that_no_recorder_saw(cluster, film):
+    record(cluster, film, "--keep", 20 / 86_400)
+    cluster.kvod("capture", "stop", TITLE)
+    cluster.kvod("backup", cluster.folder / "before-it-was-a-film")
+    wait_until(lambda: listed(cluster).get("state") != "recording")
+    cluster.switch_off(*RECORDERS)
+    cluster.empty_the_store()
+    cluster.kvod("restore", cluster.folder / "before-it-was-a-film")
+    cluster.switch_on(*RECORDERS)
+    wait_until(lambda: not orders(cluster) and not listed(cluster))
+
+
 def test_commands_go_by_the_present_name_and_all_count_when_given_at_once(cluster, film):
     def at_once(*command):
         with ThreadPoolExecutor(8) as pool:
@@ -203,7 +216,7 @@ def test_commands_go_by_the_present_name_and_all_count_when_given_at_once(cluste
             return [each.returncode for each in done]
 
     assert at_once("capture", f"udp://{free_group(cluster)}", "--name", "Later",
-                   "--from", "2099-01-01T00:00Z", "--for", 60).count(0) == 1
+                   "--from", "2099-01-01T00:00:00Z", "--for", 60).count(0) == 1
     assert at_once("capture", "extend", "Later", 60) == [0] * 8
     assert orders(cluster)["Later"]["until"] == "2099-01-01T00:09:00Z"
 

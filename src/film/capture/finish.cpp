@@ -219,9 +219,16 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
     };
     ingest::publish({{whole.id, asset.path()}}, order.film_id(), {}, list, catalog, site.cluster);
   }
-  orders.amend(order.id(), [now = ms_of(site.date())](Order& stored) {
-    if (!stored.has_finished_ms()) stored.set_finished_ms(now);
-  });
+  Order finished = order;
+  finished.set_finished_ms(ms_of(site.date()));
+  // A restore may have taken the edition's id from the order. Only a recording has no master.
+  if (catalog.find(TitleId{order.id()})) {
+    const store::Film film = catalog.amend(FilmKey{order.id()}, [](store::Film&) {});
+    for (const auto& [id, edition] : film.editions) {
+      if (edition.master == 0 && raw(id) != order.id()) finished.add_final_ids(raw(id));
+    }
+  }
+  orders.amend(order.id(), std::bind_front(merge, finished));
 }
 
 void expire(const Order& order, const Site& site) {
