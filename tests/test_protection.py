@@ -335,3 +335,20 @@ def test_hls_names_the_right_key_and_cipher_or_is_refused(
     if scheme == "cenc":
         refused = cluster.kvod("titles", "protect", name, *keys, "--scheme", "cbcs", expect=1)
         assert "is for cenc" in refused.stderr
+
+
+def test_a_paused_viewing_goes_on_under_the_protection_that_it_began_with(cluster, tmp_path):
+    changes = {"shut": ([], "protect"), "rekeyed": (["--protect"], "protect"),
+               "opened": (["--protect"], "unprotect")}
+    for name, (flags, _) in changes.items():
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{name}.mp4", 2), *flags)
+    viewings = []
+    for name, (_, verb) in changes.items():
+        subscriber = next(subscribers)
+        manifest = Manifest(dash_url(cluster, subscriber, title=name))
+        segment = manifest.names(0, [0])[-1]
+        viewings.append((subscriber, manifest, segment, manifest.get(segment)))
+        cluster.kvod("titles", verb, name)
+    for subscriber, manifest, segment, before in viewings:
+        wait_until(lambda: not cluster.json("sessions", subscriber)["sessions"])
+        assert before[0] == 200 and manifest.get(segment) == before

@@ -475,3 +475,59 @@ def test_a_teardown_after_the_end_ends_the_viewing(cluster, tmp_path):
     with CableBox(url) as again:
         assert again.ask("PLAY") == 404
     assert records_of(cluster, 178) == records
+
+
+def test_a_head_takes_no_viewing_up_but_a_goodbye_does(cluster):
+    player = Fetcher(hls_url(cluster, 9001))
+    player.read("0-0.ts")
+    restart_gateway(cluster)
+    cluster.wait_until_healthy()
+    player.connection.close()
+    player.connection.request(
+        "HEAD", player.url.path.replace("index.m3u8", f"{player.folder}/0-9.ts"))
+    with player.connection.getresponse() as answer:
+        assert answer.status == 200
+    assert not is_watching(cluster, 9001)
+    player.get(f"{player.folder}/leave?at=1")
+    wait_until(lambda: "quit" in [record["reason"] for record in records_of(cluster, 9001)])
+
+
+def test_an_rtsp_link_to_the_live_edge_opens_a_whole_film_at_its_beginning(cluster):
+    with CableBox(rtsp_url(cluster, 9002) + "&start=live") as box:
+        assert box.ask("PLAY") == 200 and box.start_s() == 0
+
+
+def test_an_rtsp_player_that_reached_the_end_keeps_its_grant(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "brief.mp4", 1))
+    url = rtsp_url(cluster, 9003, title="brief")
+    with CableBox(url) as box:
+        assert box.ask("PLAY") == 200
+        while not box.ended:
+            box.read_packet()
+    cluster.kvod("titles", "rename", "brief", "briefer")
+    wait_until(lambda: Fetcher(hls_url(cluster, 9004, title="brief")).status == 404)
+    with CableBox(url) as box:
+        assert box.ask("PLAY", Range="npt=0-") == 200
+
+
+def test_an_rtsp_pause_calls_off_a_play_that_waits(cluster):
+    with CableBox(rtsp_url(cluster, 9005)) as box:
+        assert box.ask("PLAY") == 200
+        rest = f"{box.url} RTSP/1.0\r\nCSeq: 1\r\nSession: {box.headers['Session']}\r\n"
+        with frozen(cluster, "access"):
+            assert box.say(f"PLAY {rest}Range: npt=96-\r\n\r\nPAUSE {rest}\r\n") == 503
+            assert box.say("") == 200
+        assert box.ask("PLAY") == 200 and box.start_s() < 90
+    cluster.wait_until_healthy()
+
+
+def test_an_rtsp_film_whose_ending_is_a_gap_stays_unfinished(cluster):
+    with CableBox(rtsp_url(cluster, 9006)) as box:
+        assert box.ask("PLAY", Range=f"npt={FRAMES / FPS - 12}-") == 200
+        with frozen(cluster, "access"):
+            box.socket.settimeout(20)
+            with contextlib.suppress(TimeoutError):
+                while not box.ended:
+                    box.read_packet()
+    cluster.wait_until_healthy()
+    assert wait_until(lambda: cluster.json("subscriber", "show", 9006)["positions"])[0]["frame"] > 0

@@ -366,6 +366,7 @@ void Box::delivered(FrameIndex frames) {
   if (impl_->playback()) impl_->playback()->delivered(frames);
 }
 void Box::player_plays(Time now) { impl_->control(&Playback::player_plays, now); }
+void Box::player_fetches(Time now) { impl_->control(&Playback::player_fetches, now); }
 void Box::player_reported(PlayerFigures figures) {
   if (impl_->playback()) impl_->playback()->player_reported(figures);
 }

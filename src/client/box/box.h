@@ -154,6 +154,8 @@ class Box final : public wire::Endpoint {
   void delivered(FrameIndex frames);
   // With Options::owner_proves_play: the player has just shown that it is playing.
   void player_plays(Time now);
+  // The same, by taking film, as it would in a pause too. It gives way to screens that surely play.
+  void player_fetches(Time now);
   // With Options::owner_names_place, the record has no other figures than these.
   void player_reported(PlayerFigures figures);
   // Forgets the film that it holds, for an owner that took the bytes from `inspect` and has lost

@@ -336,5 +336,20 @@ TEST_F(Viewing, APlayersRecordHasOnlyWhatIsKnown) {
   EXPECT_EQ(records().at(1).stalls, 5);
 }
 
+TEST_F(Viewing, ThatNeverPlayedEndsAtItsCloseOrSoonAfterAndLeavesNoRecord) {
+  for (const CloseReason reason :
+       {CloseReason::kSuspended, CloseReason::kQuit, CloseReason::kDisplaced}) {
+    set_licensed(true);
+    Home& player = watch(for_a_player(0));
+    run(1s);
+    player.box.close(now, reason);
+    run(1s);
+    set_licensed(false);
+    if (reason == CloseReason::kSuspended) wait(2min);
+    EXPECT_TRUE(come_back(player.grants.at(0)).refusal) << static_cast<int>(reason);
+  }
+  EXPECT_TRUE(records().empty());
+}
+
 }  // namespace
 }  // namespace kvod::box::test

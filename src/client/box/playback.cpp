@@ -168,6 +168,11 @@ void Playback::go_on_record(Time now) {
 }
 
 void Playback::player_plays(Time now) {
+  player_proved_at_ = now;
+  player_fetches(now);
+}
+
+void Playback::player_fetches(Time now) {
   player_played_at_ = now;
   if (!saver_.has_ticket()) go_on_record(now);
 }
@@ -236,6 +241,8 @@ void Playback::end() {
   if (roaming_) roaming_->say_goodbye();
   roaming_.reset();
   waiting_.clear();
+  buffer_.clear();  // its owner may keep a closed box for long
+  sealed_.clear();
   stage_ = Stage::kOver;
   give_up_at_ = kNever;
 }

@@ -54,6 +54,7 @@ class Playback {
   void time_recall(Time at) { saver_.time_recall(at); }
   void delivered(FrameIndex frames) { frames_delivered_ = frames; }
   void player_plays(Time now);
+  void player_fetches(Time now);
   void player_reported(PlayerFigures figures) { player_figures_ = figures; }
   void discard_film() { buffer_.clear(); }
   void switch_to(Time now, TitleId asset);
@@ -192,7 +193,8 @@ class Playback {
   Time now_;
   std::uint32_t moves_ = 0;
   std::optional<FrameIndex> frames_delivered_;
-  std::optional<Time> player_played_at_;
+  std::optional<Time> player_played_at_;  // or only fetched
+  std::optional<Time> player_proved_at_;
   PlayerFigures player_figures_;
   wire::LineRecord line_;
   Time opened_at_;

@@ -129,7 +129,12 @@ void Playback::close(Time now, CloseReason reason) {
                         .finished = reason == CloseReason::kEnd && !playout_.in_gap()};
     const std::optional<Reached> last = keeper_.choose(picture, playout_.reached_at(now));
     playout_.stop(now);
-    saver_.close(now, last, ending(reason));
+    wire::Ending how = ending(reason);
+    if (!saver_.has_ticket() && !how.keeps_grant()) {
+      saver_.use_ticket(ticket_);
+      how.set_never_played(true);
+    }
+    saver_.close(now, last, std::move(how));
     observer_.stopped_at(now, picture.frame);
   }
   end();

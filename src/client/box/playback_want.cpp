@@ -55,6 +55,7 @@ wire::Want Playback::make_want() const {
   if (options_.owner_proves_play) {
     constexpr Duration kLongAgo = std::chrono::hours(1);
     const Duration silent = player_played_at_ ? now_ - *player_played_at_ : kLongAgo;
+    want.set_player_only_fetches(player_proved_at_ < player_played_at_);
     want.set_player_silent_ms(std::min(silent, kLongAgo) / std::chrono::milliseconds(1));
   }
   *want.mutable_tally() = tally();

@@ -1,5 +1,7 @@
 #include "client/gateway/bay.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/asio/post.hpp>
 
 #include "client/gateway/workers.h"
@@ -12,13 +14,21 @@ constexpr Duration kLongestInquiry = std::chrono::seconds(5);  // every node has
 // Pressure takes a second to show a newcomer's cost. A crowd is let in at such a pace that those
 // who come in that second fit in what is kept spare.
 constexpr std::size_t kNewcomersASweep = 15;
+// As many as are let in within half a minute, after which any player has given up.
+constexpr std::size_t kMostWaiting = 300 * kNewcomersASweep;
 constexpr const char* kFull = "the gateway is full";
 
 template <typename Call>
-void forward(const Slot& slot, Call call) {
-  boost::asio::post(slot.strand, [player = slot.player, call = std::move(call)] {
-    if (const auto alive = player.lock()) call(*alive);
-  });
+void forward(Slot& slot, Call call) {
+  if (slot.failed) return;
+  boost::asio::post(slot.strand,
+                    [player = slot.player, own = slot.weak_from_this(), call = std::move(call)] {
+                      try {
+                        if (const auto alive = player.lock()) call(*alive);
+                      } catch (const std::exception& error) {
+                        if (auto failed = own.lock()) failed->bay.post_failure(failed, error);
+                      }
+                    });
 }
 
 }  // namespace
@@ -26,6 +36,23 @@ void forward(const Slot& slot, Call call) {
 bool Slot::is_unanswered(Time now) const {
   return set_top && set_top->box().state() == box::State::kOpening &&
          set_top->box().title() == nullptr && now > opened_at + kLongestInquiry;
+}
+
+void Slot::use_box(const std::function<void(settop::SetTop&)>& task) try {
+  if (set_top && !failed) task(*set_top);
+} catch (const std::exception& error) {
+  fail(error.what());
+}
+
+void Slot::fail(const std::string& why) {
+  if (failed) return;
+  spdlog::error("a viewing failed: {}", why);
+  bay.count(Incident::kFailed);
+  if (!set_top) return;
+  tell({.kind = settop::Notice::Kind::kClosed,
+        .text = "Stopped: the gateway had a fault; try again"});
+  failed = true;
+  listing = false;
 }
 
 void Slot::recall(const box::Recalled& recalled) {
@@ -75,6 +102,10 @@ Bay::~Bay() {
   for (const auto& [subscriber, slot] : slots_) slot->set_top.reset();
 }
 
+void Bay::post_failure(std::shared_ptr<Slot> slot, const std::exception& error) {
+  post([slot = std::move(slot), why = std::string(error.what())](Time) { slot->fail(why); });
+}
+
 void Bay::count(Incident incident) { rack_.incidents_.count(incident); }
 
 void Bay::begin_shutdown() {
@@ -91,20 +122,26 @@ void Bay::add(std::shared_ptr<Slot> slot) {
 
 bool Bay::provide_box(Slot& slot, bool is_newcomer) try {
   if (shutting_down_) throw Error("the gateway is stopping");
+  if (slot.failed) retire_box(slot);
   if (slot.spent) slot.set_top.reset();
   if (!slot.set_top) install_box(slot, is_newcomer);
   return true;
-} catch (const Error& error) {
+} catch (const std::exception& error) {
+  refuse(slot, error.what());
+  return false;
+}
+
+void Bay::refuse(Slot& slot, std::string why) {
   count(Incident::kRefused);
   slot.tell({.kind = settop::Notice::Kind::kRefused,
-             .text = error.what(),
+             .text = std::move(why),
              .refusal = box::Refusal::kNoRoom});
-  return false;
 }
 
 void Bay::open(Time now, std::shared_ptr<Slot> slot, Deck::Tuning tuning) {
   Opening opening{std::move(slot), std::move(tuning)};
   if (opening.slot->set_top && !opening.slot->spent) return start(now, opening);
+  if (newcomers_.size() >= kMostWaiting) return refuse(*opening.slot, kFull);
   newcomers_.push_back(std::move(opening));
   take_newcomers(now);
 }
@@ -126,11 +163,13 @@ void Bay::start(Time now, const Opening& opening) {
   slot.replaced = false;
   // A film that is playing goes on, for this opening may be refused.
   displace_rivals(now, slot, true);
-  if (const auto* name = std::get_if<std::string>(&film)) {
-    slot.set_top->open(now, *name, frame, cause);
-  } else {
-    slot.set_top->reopen(now, std::get<box::Reopening>(film), frame, cause);
-  }
+  slot.use_box([&](settop::SetTop& set_top) {
+    if (const auto* name = std::get_if<std::string>(&film)) {
+      set_top.open(now, *name, frame, cause);
+    } else {
+      set_top.reopen(now, std::get<box::Reopening>(film), frame, cause);
+    }
+  });
 }
 
 void Bay::displace_rivals(Time now, const Slot& slot, bool spare_admitted) {
@@ -143,8 +182,9 @@ void Bay::displace_rivals(Time now, const Slot& slot, bool spare_admitted) {
       continue;
     }
     other.replaced = true;
-    other.set_top->close(now,
-                         other.saw_the_end ? box::CloseReason::kEnd : box::CloseReason::kDisplaced);
+    other.use_box([&](settop::SetTop& set_top) {
+      set_top.close(now, other.saw_the_end ? box::CloseReason::kEnd : box::CloseReason::kDisplaced);
+    });
   }
 }
 
@@ -162,27 +202,35 @@ void Bay::take_listers(Time now) {
       if (other.abandoned && other.set_top && !other.set_top->box().finished()) return false;
     }
     slot->listing = provide_box(*slot, false);
-    if (slot->listing) slot->set_top->list_unfinished(now);
+    if (slot->listing) {
+      slot->use_box([&](settop::SetTop& set_top) { set_top.list_unfinished(now); });
+    }
     return true;
   });
 }
 
 void Bay::install_box(Slot& slot, bool is_newcomer) {
+  const std::size_t most = slot.options.token.claim.screens() + Rack::kSparePlayers;
   std::size_t older = 0;
+  std::deque<Slot*> keeping_grants;
   for (auto own = slots_.lower_bound(slot.subscriber()); own->second.get() != &slot; ++own) {
     if (!own->second->spent) ++older;
+    if (own->second->spent && own->second->set_top) keeping_grants.push_back(own->second.get());
   }
-  if (older >= slot.options.token.claim.screens() + Rack::kSparePlayers) {
-    throw Error("you have too many players open");
+  if (older >= most) throw Error("you have too many players open");
+  // With more of them than screens, the oldest have been displaced by later viewings.
+  for (; keeping_grants.size() > most; keeping_grants.pop_front()) {
+    keeping_grants.front()->set_top.reset();
   }
   const Rack::Load load = rack_.load();
-  const bool lacks_room =
-      is_newcomer && !(slot.keeps_film() ? load.has_private_room() : load.has_room());
-  if (lacks_room && !slot.options.brings_no_grant) throw Error(kFull);
+  // Only a node knows whether a grant is genuine and open.
+  const bool lacks_room = !(slot.keeps_film() ? load.has_private_room() : load.has_room());
+  if (lacks_room && is_newcomer && !slot.options.brings_no_grant) throw Error(kFull);
   slot.options.takes_no_newcomer = lacks_room;
   slot.options.access_nodes = rack_.access_nodes();
   slot.options.hub = rack_.hub_;
   slot.options.owner_proves_play = true;
+  slot.options.on_failure = [&slot](const std::exception& error) { slot.fail(error.what()); };
   slot.set_top.emplace(udp_, rack_.cluster_, slot.options, slot);
   slot.spent = false;
   ++installed_;
@@ -194,7 +242,17 @@ void Bay::abandon(Time now, Slot& slot) {
   slot.abandoned = true;
   slot.listing = false;
   slot.player.reset();
-  if (slot.set_top) slot.set_top->close(now, box::CloseReason::kSuspended);
+  slot.use_box([&](settop::SetTop& set_top) { set_top.close(now, box::CloseReason::kSuspended); });
+}
+
+void Bay::retire_box(Slot& slot) {
+  // A player may yet say that its viewer has left.
+  if (std::exchange(slot.failed, false) || slot.abandoned || !slot.set_top->box().keeps_grant()) {
+    slot.set_top.reset();
+  }
+  if (std::exchange(slot.spent, true)) return;
+  if (slot.keeps_film()) --rack_.private_boxes_;
+  --rack_.boxes_;
 }
 
 void Bay::sweep(Time now) {
@@ -204,12 +262,8 @@ void Bay::sweep(Time now) {
   rack_.interrupted_ += interrupted - std::exchange(interrupted_, interrupted);
   for (const auto& [subscriber, slot] : slots_) {
     if (slot->is_unanswered(now)) rack_.unanswered_at_ = now;
-    if (!slot->set_top || slot->listing || !slot->set_top->box().finished()) continue;
-    // A player may yet say that its viewer has left.
-    if (slot->abandoned || !slot->set_top->box().keeps_grant()) slot->set_top.reset();
-    if (std::exchange(slot->spent, true)) continue;
-    if (slot->keeps_film()) --rack_.private_boxes_;
-    --rack_.boxes_;
+    if (!slot->set_top || slot->listing) continue;
+    if (slot->failed || slot->set_top->box().finished()) retire_box(*slot);
   }
   std::erase_if(slots_,
                 [](const auto& slot) { return slot.second->abandoned && !slot.second->set_top; });

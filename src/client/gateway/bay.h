@@ -13,7 +13,7 @@ namespace kvod::gateway {
 
 // One player's place in a bay, which passes its box's output to the player's strand. It has a box
 // only from the opening of a film to the last save. Touched only on the bay's thread.
-struct Slot final : settop::Screen {
+struct Slot final : settop::Screen, std::enable_shared_from_this<Slot> {
   Slot(Bay& bay, settop::SetTop::Options options, std::weak_ptr<Screen> player,
        boost::asio::any_io_executor strand)
       : bay(bay),
@@ -22,6 +22,10 @@ struct Slot final : settop::Screen {
         strand(std::move(strand)) {}
 
   bool is_unanswered(Time now) const;
+  void use_box(const std::function<void(settop::SetTop&)>& task);  // if it has a sound one
+  // The one answer to an exception in a viewing: it is logged and counted, its player is told that
+  // the film has stopped, and its box is dropped. Its grant stays, so the player may come back.
+  void fail(const std::string& why);
 
   void grant(const std::string& grant) override;
   void recall(const box::Recalled& recalled) override;
@@ -46,6 +50,7 @@ struct Slot final : settop::Screen {
   bool replaced = false;  // by a newer player on its screen, since it last opened a film
   bool spent = false;     // its film has stopped, and its box is gone or only keeps the grant
   bool abandoned = false;
+  bool failed = false;  // until its box has been dropped
 };
 
 // One thread of the rack, and the boxes that live on it.
@@ -56,6 +61,7 @@ class Bay {
 
   // From any thread.
   void post(io::Task task) { loop_.post(std::move(task)); }
+  void post_failure(std::shared_ptr<Slot> slot, const std::exception& error);
   void count(Incident incident);
   void begin_shutdown();
   void join() { thread_.join(); }
@@ -80,6 +86,8 @@ class Bay {
   // Only a newcomer needs the gateway to have room.
   bool provide_box(Slot& slot, bool is_newcomer);  // or else tells the player why not
   void install_box(Slot& slot, bool is_newcomer);  // throws Error, with words for the viewer
+  void refuse(Slot& slot, std::string why);
+  void retire_box(Slot& slot);
   void sweep(Time now);
 
   Rack& rack_;

@@ -14,6 +14,8 @@ struct Caller {
         return box.viewer_leaves();
       case Deck::Signal::kPlayerPlays:
         return box.player_plays(now);
+      case Deck::Signal::kPlayerFetches:
+        return box.player_fetches(now);
       case Deck::Signal::kRecall:
         return box.recall(now);
       case Deck::Signal::kDiscardFilm:

@@ -24,6 +24,7 @@ class Deck {
     kLeftAlone,
     kViewerLeaves,
     kPlayerPlays,
+    kPlayerFetches,
     kRecall,
     kDiscardFilm
   };

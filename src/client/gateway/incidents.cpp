@@ -17,6 +17,7 @@ constexpr Wording kWordings[] = {
     {"bad_token", "requests with no current token"},
     {"throttled", "messages delayed because they came too fast"},
     {"refused", "players refused because the gateway or their subscriber has too many"},
+    {"failed", "viewings ended by a fault of the gateway's own"},
 };
 
 }  // namespace

@@ -8,7 +8,14 @@
 
 namespace kvod::gateway {
 
-enum class Incident : std::uint8_t { kEvicted, kMalformed, kBadToken, kThrottled, kRefused };
+enum class Incident : std::uint8_t {
+  kEvicted,
+  kMalformed,
+  kBadToken,
+  kThrottled,
+  kRefused,
+  kFailed
+};
 
 // Counts what peers did wrong or were denied. The log gets only these counts, so that no peer can
 // flood it, and nothing that a peer sent, such as a token, is ever in it.
@@ -21,7 +28,7 @@ class Incidents {
   void log_news();
 
  private:
-  static constexpr std::size_t kKinds = 5;
+  static constexpr std::size_t kKinds = 6;
 
   std::array<std::atomic<std::uint64_t>, kKinds> counts_{};
   std::array<std::uint64_t, kKinds> logged_{};

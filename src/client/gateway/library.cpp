@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/core/unicode.h"
+#include "protocol/auth/grant.h"
 #include "service/access/rights.h"
 
 namespace kvod::gateway {
@@ -67,7 +68,24 @@ void Library::replace(const Directory& directory) {
   auto titles = directory.titles();
   const std::scoped_lock lock(mutex_);
   entries_ = std::move(entries);
+  const Time now = std::chrono::steady_clock::now();
+  std::erase_if(earlier_, [now](const auto& each) { return now >= each.second.kept_until; });
+  for (const auto& [id, before] : titles_) {
+    const auto after = titles.find(id);
+    if (after == titles.end() || after->second.protection == before.protection) continue;
+    earlier_.insert({id, {before.protection, now + auth::Grant::kLasts}});
+  }
   titles_.swap(titles);
+}
+
+std::vector<std::optional<Protection>> Library::earlier_protections(TitleId id) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::optional<Protection>> found;
+  for (auto [each, end] = earlier_.equal_range(id); each != end; ++each) {
+    const auto& [protection, kept_until] = each->second;
+    if (std::chrono::steady_clock::now() < kept_until) found.push_back(protection);
+  }
+  return found;
 }
 
 void Library::replace(const store::StopList& stop_list) {

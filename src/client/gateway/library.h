@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -38,6 +39,8 @@ class Library {
   std::optional<Title> find_retired(std::string_view name) const;  // the last that was
   // Adds what a box is not told of its title.
   Title complete(Title title) const;
+  // What the title had before its present protection, for as long as a grant from then can last.
+  std::vector<std::optional<Protection>> earlier_protections(TitleId id) const;
   // The titles whose name and series hold every word, whatever its case and accents.
   Matches search(std::string_view words, std::size_t skip, std::size_t limit,
                  const std::function<bool(const Title&)>& is_shown = nullptr) const;
@@ -53,6 +56,11 @@ class Library {
     std::vector<const Entry*> as_listed;
   };
 
+  struct EarlierProtection {
+    std::optional<Protection> protection;
+    Time kept_until;
+  };
+
   std::shared_ptr<const Entries> snapshot() const;
 
   std::atomic<bool> is_current_ = false;
@@ -60,6 +68,7 @@ class Library {
   std::shared_ptr<const Entries> entries_;
   std::vector<SubscriberId> blocked_;  // in order
   std::unordered_map<TitleId, Title> titles_;
+  std::multimap<TitleId, EarlierProtection> earlier_;
 };
 
 }  // namespace kvod::gateway

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/core/protection.h"
 #include "protocol/auth/token.h"
 
 namespace kvod::gateway {
@@ -16,6 +17,11 @@ auth::Token gateways_copy(const auth::Token& token, const auth::Keys& keys);
 struct Pass {
   auth::Token token;
   std::string grant;
+  // Which protection the viewing began under, so that it goes on under that. May be empty.
+  std::string begun_under;
+
+  // For `begun_under`. A viewer cannot make one, or they could pass for older than a protection.
+  std::string mark_of(const std::optional<Protection>& protection, const auth::Keys& keys) const;
 
   static std::optional<Pass> parse(std::string_view text, const auth::Keys& keys);  // if genuine
   std::string to_string() const;  // fit for the path of a URL

@@ -44,5 +44,14 @@ TEST(Pass, OutlastsAChangeOfTheClusterKeyButNotItsBillingKey) {
   EXPECT_FALSE(billing_key_of(any_pass().token, keys));
 }
 
+TEST(Pass, MarksAProtectionForOneViewingAlone) {
+  Pass pass = any_pass();
+  pass.begun_under = pass.mark_of(std::nullopt, kBefore);
+  EXPECT_EQ(Pass::parse(pass.to_string(), kBefore).value().begun_under, pass.begun_under);
+  EXPECT_NE(pass.mark_of(Protection{}, kBefore), pass.begun_under);
+  pass.grant = "a later one";
+  EXPECT_NE(pass.mark_of(std::nullopt, kBefore), pass.begun_under);
+}
+
 }  // namespace
 }  // namespace kvod::gateway

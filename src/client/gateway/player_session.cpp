@@ -145,6 +145,10 @@ void PlayerSession::takes_film() {
   if (!sitting_.may_only_refill) plays();
 }
 
+void PlayerSession::fetches() {
+  if (!sitting_.may_only_refill) deck_.call(Signal::kPlayerFetches);
+}
+
 void PlayerSession::went_without_film(Duration length) {
   if (length >= kLongOutage) deck_.call(Signal::kLeftAlone);
 }

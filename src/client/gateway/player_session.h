@@ -57,6 +57,7 @@ class PlayerSession final : public settop::Screen {
   void reached(Place place, Time at);  // by the protocol's own reckoning
   void plays();
   void takes_film();  // which a player that has come back by itself may do in a pause
+  void fetches();     // the same, by a player that would do so in any pause
   void went_without_film(Duration length);
   // For a player that speaks every second while it is awake. Call it before heeding what it said.
   void spoke(Time now);

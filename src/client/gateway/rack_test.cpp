@@ -123,5 +123,66 @@ TEST(Rack, ANewBoxAlsoAsksANodeOfTheClusterFileWhoseEntryHasLapsed) {
   EXPECT_TRUE(asked);
 }
 
+// A node that never answers, so that boxes stay in their openings.
+class SilentNode : public testing::Test {
+ protected:
+  SilentNode() {
+    cluster.nodes.push_back({.name = {cluster::Role::kAccess, 0},
+                             .address = {0x7F000001, node.local_endpoint().port()}});
+  }
+
+  void open(Tuner& tuner, const std::shared_ptr<Player>& player, std::uint64_t subscriber) {
+    tuner.plug({.token = {{SubscriberId{subscriber}}}}, player, strand.get_executor());
+    tuner.open({"film", 0});
+  }
+
+  boost::asio::io_context strand;
+  boost::asio::ip::udp::socket node{strand, {boost::asio::ip::address_v4::loopback(), 0}};
+  cluster::Cluster cluster;
+  Incidents incidents;
+};
+
+TEST_F(SilentNode, AnExceptionOnEitherSideOfAViewingEndsOnlyThatOne) {
+  const auto keep_waiting = boost::asio::make_work_guard(strand);
+  Rack rack(cluster, 1, incidents);
+  const auto bystander = std::make_shared<Player>();
+  Tuner sound(rack);
+  open(sound, bystander, 1);
+  for (const bool is_in_the_box : {true, false}) {
+    const auto victim = std::make_shared<Player>();
+    Tuner faulty(rack);
+    open(faulty, victim, 2);
+    if (is_in_the_box) {
+      faulty.run([](Time, settop::SetTop&) { throw std::logic_error("a bug"); });
+    } else {
+      faulty.attempt([] { throw std::logic_error("a bug"); });
+    }
+    while (victim->told.kind != settop::Notice::Kind::kClosed) strand.run_one();
+    while (rack.load().boxes != 1) std::this_thread::yield();
+  }
+  EXPECT_EQ(incidents.totals()["failed"], 2);
+  sound.call(box::CloseReason::kQuit);
+  while (bystander->told.kind != settop::Notice::Kind::kClosed) strand.run_one();
+  EXPECT_EQ(bystander->told.close_reason, box::CloseReason::kQuit);
+}
+
+TEST(Fuse, GivesABoxThatHasThrownNothingMore) {
+  struct Faulty final : wire::Endpoint {
+    void receive(Time /*now*/, Address /*from*/, ByteView /*datagram*/) override {
+      throw std::logic_error("a bug");
+    }
+    void advance(Time /*now*/) override { ADD_FAILURE(); }
+    Time deadline() const override { return {}; }
+  } box;
+  int alarms = 0;
+  settop::Fuse fuse(box, [&](const std::exception&) { ++alarms; });
+  EXPECT_EQ(fuse.deadline(), Time{});
+  fuse.receive({}, {}, {});
+  fuse.receive({}, {}, {});
+  fuse.advance({});
+  EXPECT_EQ(alarms, 1);
+  EXPECT_EQ(fuse.deadline(), kNever);
+}
+
 }  // namespace
 }  // namespace kvod::gateway

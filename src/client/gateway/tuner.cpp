@@ -42,8 +42,15 @@ void Tuner::call(Call call) {
 void Tuner::run(std::function<void(Time, settop::SetTop&)> task) {
   if (!slot_) return;
   slot_->bay.post([slot = slot_, task = std::move(task)](Time now) {
-    if (slot->set_top && !slot->abandoned) task(now, *slot->set_top);
+    if (!slot->abandoned) slot->use_box([&](settop::SetTop& set_top) { task(now, set_top); });
   });
+}
+
+void Tuner::attempt(const std::function<void()>& work) try {
+  work();
+} catch (const std::exception& error) {
+  if (!slot_) throw;
+  slot_->bay.post_failure(slot_, error);
 }
 
 }  // namespace kvod::gateway

@@ -31,6 +31,8 @@ class Tuner final : public Deck {
   void press(settop::Press press) override;
   void call(Call call) override;
   void run(std::function<void(Time, settop::SetTop&)> task);
+  // Does it here and now. An exception ends this viewing, as one in its box would.
+  void attempt(const std::function<void()>& work);
 
  private:
   Rack& rack_;

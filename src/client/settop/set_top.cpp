@@ -94,8 +94,9 @@ SetTop::SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& opt
     : narrator_(screen, options.block_store),
       port_(udp, Address{}),
       line_(emulate(options.line, udp.loop(), port_)),
-      box_(box_options(cluster, options), line_ ? *line_ : port_, narrator_) {
-  port_.drive_among_many(box_);
+      box_(box_options(cluster, options), line_ ? *line_ : port_, narrator_),
+      fuse_(box_, options.on_failure) {
+  options.on_failure ? port_.drive_among_many(fuse_) : port_.drive_among_many(box_);
   if (options.block_store) port_.share_film();
 }
 

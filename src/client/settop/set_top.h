@@ -2,6 +2,7 @@
 
 #include "base/io/udp.h"
 #include "client/box/box.h"
+#include "client/settop/fuse.h"
 #include "client/settop/narrator.h"
 #include "client/settop/remote.h"
 #include "operate/cluster/cluster.h"
@@ -34,6 +35,8 @@ class SetTop {
     // bytes. All such boxes of one Udp must have the same film, for they take turns to receive it.
     std::shared_ptr<BlockStore> block_store;
     VideoSupport video = VideoSupport::all();  // a stock player says itself what it cannot decode
+    // If set, it is told of an exception from the network's side, which then does not end the loop.
+    Fuse::Alarm on_failure;
   };
 
   SetTop(io::Udp& udp, const cluster::Cluster& cluster, const Options& options, Screen& screen);
@@ -62,6 +65,7 @@ class SetTop {
   io::Port port_;
   std::unique_ptr<wire::Network> line_;  // only if one is emulated
   box::Box box_;
+  Fuse fuse_;
   double scan_speed_ = 0;
   std::optional<Press> held_;
 };

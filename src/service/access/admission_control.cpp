@@ -152,7 +152,11 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   queries_[screen] = {title.id};
   const bool is_signed = evidence.verified.has_value();
   lookup_.ask(now, search, [=, this, id = title.id](Time then, Reply reply, const auto& found) {
-    const Query finding{id, found, then + kFindingKeptFor};
+    Query finding{id, found, then + kFindingKeptFor};
+    if (reply != Reply::kSilence && search.scope == Scope::kEveryFilm && evidence.verified &&
+        has_lapsed_unplayed(*evidence.verified, found, boxes_.date(then))) {
+      finding.found = to_stored(*evidence.verified, store::SessionEnd::kQuit);
+    }
     if (reply == Reply::kSilence && search.scope == Scope::kEveryFilm) {
       confirm_with_servers(then, screen, finding, is_signed);
     } else {

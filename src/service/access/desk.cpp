@@ -224,7 +224,7 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request,
   }
 
   // The last save ends the viewing record too, and the box repeats it until both are stored.
-  const bool ends_record = request.closing() && admitted;
+  const bool ends_record = request.closing() && admitted && !request.ending().never_played();
   const auto stored = [=, this, left = std::make_shared<int>(ends_record ? 2 : 1)](Time) {
     if (--*left == 0) boxes_.send(caller, *answer);
   };

@@ -97,6 +97,14 @@ std::optional<Refusal> end_of(const auth::Grant& shown, const store::StoredGrant
   return std::nullopt;
 }
 
+bool has_lapsed_unplayed(const auth::Grant& shown, const std::optional<store::StoredGrant>& stored,
+                         store::Date date) {
+  constexpr std::chrono::minutes kTimeToBegin{1};
+  const bool is_unknown =
+      !stored || (stored->viewing != shown.viewing && stored->session_began < shown.began);
+  return is_unknown && shown.began != store::Date{} && date > shown.began + kTimeToBegin;
+}
+
 Refusal grant_expired() {
   return {wire::GRANT_ENDED,
           fmt::format("this viewing's {} hours are over", auth::Grant::kLasts.count())};

@@ -37,6 +37,10 @@ bool is_in_force(const store::StoredGrant& grant, SubscriberId subscriber,
 // Why the session that holds `shown` must stop, if its screen's grant is now `latest`.
 std::optional<Refusal> end_of(const auth::Grant& shown, const store::StoredGrant& latest);
 
+// A viewing that plays brings its grant to the store within seconds. One that never did must not
+// outlast its token, or a screen could gather a grant for every film by reading the manifests.
+bool has_lapsed_unplayed(const auth::Grant& shown, const std::optional<store::StoredGrant>& stored,
+                         store::Date date);
 Refusal grant_expired();
 store::StoredGrant to_stored(const auth::Grant& grant, store::SessionEnd end = {});
 store::SessionEnd end_for(wire::RefusalCode stopped_by);

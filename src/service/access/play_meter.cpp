@@ -50,6 +50,7 @@ void PlayMeter::hear(Time now, store::Date arrived, const wire::Want& want) {
   // The date may also have been put back.
   if (!play_ || std::chrono::abs(sign - play_->until) > kLongestLull) play_ = {sign, sign};
   play_->until = std::max(play_->until, sign);
+  play_->may_be_a_pause = want.player_only_fetches();
 }
 
 }  // namespace kvod::access

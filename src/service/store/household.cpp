@@ -85,13 +85,26 @@ void call_the_roll(Household& household, Date date) {
   }
 }
 
+// Of two seats on one screen the newer always stays, so those keep their order.
+std::vector<Seat*> by_claim_to_stay(std::vector<Seat>& seats) {
+  std::vector<Seat*> order;
+  for (Seat& seat : seats) {
+    if (!seat.is_stopped()) order.insert(order.begin(), &seat);
+  }
+  const auto keeps_its_rank = [all = order](const Seat* seat) {
+    return seat == all.front() || !seat->may_be_paused ||
+           std::ranges::count(all, seat->screen, &Seat::screen) > 1;
+  };
+  std::ranges::stable_partition(order, keeps_its_rank);
+  return order;
+}
+
 // The one that is stopped need not have answered: if it is dead, stopping it harms nobody.
 void stop_the_surplus(std::vector<Seat>& seats) {
   const std::size_t allowed = Roll(seats).allowed;
   std::map<std::uint8_t, SessionName> playing;
-  for (std::size_t index = seats.size(); index-- > 0;) {
-    Seat& seat = seats[index];
-    if (seat.is_stopped()) continue;
+  for (Seat* next : by_claim_to_stay(seats)) {
+    Seat& seat = *next;
     const auto newer = playing.find(seat.screen);
     if (newer != playing.end() && newer->second == seat.session) {
       if (seat.state == kAnswered) seat.state = kDuplicate;
@@ -130,6 +143,7 @@ void Household::hear(const SessionReport& report, Date now) {
   const bool has_twin = std::ranges::count(seats, report.name, &Seat::session) > 1;
   if (!is_fresh || play->until < (has_twin ? *roll_call + kLongestOverlap : *roll_call)) return;
   seat->state = kAnswered;
+  seat->may_be_paused = play->may_be_a_pause;
   stop_the_surplus(seats);
   if (!Roll(seats).has_too_many()) call_the_roll(*this, now);
 }

@@ -12,7 +12,8 @@ namespace kvod::store {
 // A seat says only that a session was once reported, so seats alone stop nobody. Too many of them
 // open a roll call, which each node answers for those of its sessions that it then hears playing. A
 // session is displaced when newer ones that have answered fill its screen, or all the screens that
-// the newest token allows. So reports may come late, twice or in any order.
+// the newest token allows. So reports may come late, twice or in any order. A player that only
+// fetches may be paused, so unless it is the newest, it counts as the oldest.
 struct Household {
   // For a seat whose box and node have both died.
   static constexpr std::chrono::minutes kLease{10};
@@ -38,6 +39,7 @@ struct Household {
     Date arrived{};
     Date until{};
     State state = State::kUnproven;
+    bool may_be_paused = false;  // by its last answer
 
     bool is_stopped() const { return state == State::kDisplaced || state == State::kDuplicate; }
     // A node that is unknown may be any.

@@ -154,5 +154,20 @@ TEST(Reports, MakeOneRecordInAnyOrderAndHoweverOften) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST(Seats, AreTakenFirstFromAPlayerThatMayBePausedUnlessItIsTheNewest) {
+  for (const int doubtful : {1, 2}) {
+    std::vector<int> order{0, 1, 2};
+    do {
+      Household household;
+      for (int turn = 0; turn < 6; ++turn) {
+        SessionReport report = on_screen(order[turn % 3], 2, order[turn % 3] * 1s);
+        report.presence.play->may_be_a_pause = report.screen == doubtful;
+        household.hear(report, kNow);
+      }
+      EXPECT_THAT(playing(household), ElementsAre(doubtful == 1 ? 0 : 1, 2));
+    } while (std::ranges::next_permutation(order).found);
+  }
+}
+
 }  // namespace
 }  // namespace kvod::store

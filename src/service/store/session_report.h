@@ -46,7 +46,8 @@ enum class SessionEnd : std::uint8_t {
 // A stretch of play that a node has heard of at first hand.
 struct Play {
   Date since{};
-  Date until{};  // the latest sign
+  Date until{};                 // the latest sign
+  bool may_be_a_pause = false;  // its player only fetches
 
   bool operator==(const Play&) const = default;
 };

@@ -19,6 +19,7 @@ struct Answer {
   std::vector<Cache::Ref> packages;     // which `film` points into
   std::optional<TitleId> subtitles_of;  // the player may have the track that it asked for
   std::optional<Protection> licence;    // the player may have these keys
+  bool next_session_decides = false;    // this refusal is of a session that is about to end
 };
 
 // A viewing's folder is PASS[~RESUMED[~CUT]]. RESUMED is `Request::resumed_at`, or empty. CUT is
@@ -51,6 +52,8 @@ struct PageReport {
   Key key = Key::kNone;                 // that the viewer has pressed since the last report
   std::optional<std::uint32_t> stalls;  // that began since then; none if the picture has had film
   bool leaves = false;
+
+  bool is_heartbeat() const { return !place && key == Key::kNone && !leaves; }
 };
 
 }  // namespace kvod::gateway::hls

@@ -43,28 +43,43 @@ class Sessions::Session final : public settop::Screen,
   void ask(Request request, const std::shared_ptr<Channel>& channel) {
     asio::post(strand_, [self = shared_from_this(), request = std::move(request), channel] {
       self->attach(channel);
-      if (!self->tuner_.is_plugged()) self->plug_in(request.resource.form);
-      self->viewing_.ask(io::Loop::now(), request);
+      self->wake(!request.in_folder && !request.resource.form.is_mp4());
+      self->tuner_.attempt([&] { self->viewing_.ask(io::Loop::now(), request); });
       self->follow_admission();
-      if (!std::exchange(self->ticking_, true)) self->keep_ticking();
     });
   }
 
   bool hear(const PageReport& report) {
     const bool is_heard = admitted_;
     asio::post(strand_, [self = shared_from_this(), report] {
-      self->viewing_.hear(io::Loop::now(), report);
+      self->wake(false);
+      self->tuner_.attempt([&] { self->viewing_.hear(io::Loop::now(), report); });
+      self->follow_admission();
     });
     return is_heard;
   }
 
+  bool is_admitted() const { return admitted_; }
+
   void tune(const Title& title) override {
-    if (order_.pass.grant.empty()) {
-      order_.pass.grant = session_.grant();
+    Title whole = library_.complete(title);
+    Pass& pass = order_.pass;
+    if (pass.grant.empty()) {
+      pass.grant = session_.grant();
+      pass.begun_under = pass.mark_of(whole.protection, keys_.get());
       const std::scoped_lock lock(all_.mutex_);
-      all_.sessions_[name_of(order_.pass)] = weak_from_this();
+      all_.sessions_[name_of(pass)] = weak_from_this();
     }
-    viewing_.tune(library_.complete(title), order_.pass.to_string());
+    // A node takes a player whose grant it does not know for a newcomer, with a new viewing.
+    const auto viewing_of = [](const std::string& grant) {
+      return auth::Grant::read(grant).value_or(auth::Grant{}).viewing;
+    };
+    if (viewing_of(pass.grant) == viewing_of(session_.grant())) {
+      for (const auto& earlier : library_.earlier_protections(title.edition_id())) {
+        if (pass.begun_under == pass.mark_of(earlier, keys_.get())) whole.protection = earlier;
+      }
+    }
+    viewing_.tune(whole, pass.to_string());
   }
   void show(const box::FrameRun& run) override { viewing_.presented(io::Loop::now(), run.last); }
   void tell(const settop::Notice& notice) override {
@@ -97,7 +112,8 @@ class Sessions::Session final : public settop::Screen,
     void pass_on(const wire::BlockName& name, Cache::Ref package) {
       asio::post(strand_, [weak = session_, name, package = std::move(package)] {
         if (const auto session = weak.lock()) {
-          session->viewing_.arrived(io::Loop::now(), name.title, name.index, package);
+          session->tuner_.attempt(
+              [&] { session->viewing_.arrived(io::Loop::now(), name.title, name.index, package); });
         }
       });
     }
@@ -107,14 +123,15 @@ class Sessions::Session final : public settop::Screen,
     std::weak_ptr<Session> session_;
   };
 
-  void plug_in(Form form) {
-    const auto granted = auth::Grant::read(order_.pass.grant);
-    const auto title = granted ? library_.find(granted->title) : library_.find(order_.title);
-    if (title) viewing_.expect(title->timeline);
+  // A viewing that goes on is held to its protection by Viewing, which may be an earlier one.
+  void wake(bool begins_in_the_clear) {
+    if (!std::exchange(ticking_, true)) keep_ticking();
+    if (tuner_.is_plugged()) return;
+    if (const auto title = order_.find_title(library_)) viewing_.expect(title->timeline);
     tuner_.plug({.token = gateways_copy(order_.pass.token, keys_.get()),
                  .owner_names_place = true,
                  .waits_at_end = true,
-                 .passes_film_on_clear = !form.is_mp4(),
+                 .passes_film_on_clear = begins_in_the_clear,
                  .block_store = std::make_shared<Store>(*this)},
                 std::shared_ptr<Screen>(shared_from_this(), &session_), strand_);
   }
@@ -160,7 +177,8 @@ class Sessions::Session final : public settop::Screen,
   }
 
   void tick() {
-    const bool stays = viewing_.tick(io::Loop::now(), count_channels() > 0);
+    bool stays = true;
+    tuner_.attempt([&] { stays = viewing_.tick(io::Loop::now(), count_channels() > 0); });
     if (++quiet_ticks_ > kTicksBeforeDoubt) close_vanished_channels();
     if (stays || !leave()) keep_ticking();
   }
@@ -190,11 +208,21 @@ class Sessions::Session final : public settop::Screen,
   bool ticking_ = false;
 };
 
-bool Sessions::hear(const Pass& pass, const PageReport& report) {
+std::optional<Title> Sessions::Order::find_title(const Library& library) const {
+  const auto granted = auth::Grant::read(pass.grant);
+  return granted ? library.find(granted->title) : library.find(title);
+}
+
+bool Sessions::hear(const Pass& pass, const PageReport& report, const Services& services) {
+  if (report.is_heartbeat() && !is_under_way(pass)) return false;
+  return find_or_begin({pass}, services)->hear(report);
+}
+
+bool Sessions::is_under_way(const Pass& pass) const {
   const std::scoped_lock lock(mutex_);
   const auto found = sessions_.find(name_of(pass));
   const auto session = found == sessions_.end() ? nullptr : found->second.lock();
-  return session && session->hear(report);
+  return session && session->is_admitted();
 }
 
 std::vector<Pass> Sessions::passes_of(const auth::Token& token) const {
@@ -209,15 +237,19 @@ std::vector<Pass> Sessions::passes_of(const auth::Token& token) const {
 
 void Sessions::ask(const Order& order, Request request, const std::shared_ptr<Channel>& channel,
                    const Services& services) {
-  std::unique_lock lock(mutex_);
+  find_or_begin(order, services)->ask(std::move(request), channel);
+}
+
+std::shared_ptr<Sessions::Session> Sessions::find_or_begin(const Order& order,
+                                                           const Services& services) {
+  const std::scoped_lock lock(mutex_);
   const auto found = sessions_.find(name_of(order.pass));
   std::shared_ptr<Session> session = found == sessions_.end() ? nullptr : found->second.lock();
   if (!session) {
     session = std::make_shared<Session>(*this, order, services);
     if (!order.pass.grant.empty()) sessions_[name_of(order.pass)] = session;
   }
-  lock.unlock();
-  session->ask(std::move(request), channel);
+  return session;
 }
 
 }  // namespace kvod::gateway::hls

@@ -10,6 +10,7 @@
 
 namespace kvod::gateway {
 class Channel;
+class Library;
 struct Services;
 }  // namespace kvod::gateway
 
@@ -25,13 +26,16 @@ class Sessions {
   struct Order {
     Pass pass;  // with no grant for a new viewing
     std::string title;
+
+    std::optional<Title> find_title(const Library& library) const;
   };
 
   explicit Sessions(Cache& cache) : cache_(cache) {}
 
   const Cache& cache() const { return cache_; }
-  // False if that viewing is not under way here.
-  bool hear(const Pass& pass, const PageReport& report);
+  // False if that viewing is not under way here. News of its viewer then takes it up again.
+  bool hear(const Pass& pass, const PageReport& report, const Services& services);
+  bool is_under_way(const Pass& pass) const;
   // Of the viewings that the token's screen has here.
   std::vector<Pass> passes_of(const auth::Token& token) const;
   // Begins the viewing if it is not under way. The token must have been checked.
@@ -43,6 +47,8 @@ class Sessions {
   using Name = std::pair<ScreenId, std::string>;  // with the grant in its URLs
 
   static Name name_of(const Pass& pass) { return {pass.token.claim.screen_id(), pass.grant}; }
+
+  std::shared_ptr<Session> find_or_begin(const Order& order, const Services& services);
 
   Cache& cache_;
   mutable std::mutex mutex_;

@@ -38,6 +38,7 @@ class Steering {
   bool is_gap(Time now, BlockIndex block) const;
   // With nothing to bring: plays on unless the box is far past what the player has asked for.
   void idle(Seconds asked_until);
+  void rest() { set_paused(true); }
   void release_before(BlockIndex block);
 
  private:

@@ -165,7 +165,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   }
   void obey(Signal signal) {
     if (signal == Signal::kDiscardFilm) has.clear();
-    if (signal == Signal::kPlayerPlays) ++signs_of_play;
+    if (signal == Signal::kPlayerPlays || signal == Signal::kPlayerFetches) ++signs_of_play;
     recalling |= signal == Signal::kRecall;
     attended = signal == Signal::kKeyPressed || (attended && signal != Signal::kLeftAlone);
   }

@@ -49,7 +49,7 @@ void Tracker::jumped(Time now, const Request& request) {
 
 void Tracker::begin(const Request& request) {
   const SegmentIndex segment = request.resource.segment;
-  session_.takes_film();
+  session_.fetches();
   if (segment == segments_.at(picture_)) return;
   picture_ = segments_.start_of(segment);
   // Many players begin at the film's start, whatever the playlist says.
@@ -83,9 +83,14 @@ void Tracker::given(Time now, const Request& request, std::size_t bytes) {
   if (source_ != Source::kFetches) return;
   const Seconds passed = buffer_.earliest_picture(next, request.capacity);
   const bool has_played = passed > picture_;
-  has_played ? session_.plays() : session_.takes_film();
+  has_played ? session_.plays() : session_.fetches();
   picture_ = std::max(picture_, passed);
   if (has_played || is_last) name_estimate(picture_, is_last, buffer_.given_at(picture_));
+}
+
+// Once it has asked for pictures, those say better whether it plays.
+void Tracker::given_other_part() {
+  if (course_ == Course::kSentOff) session_.fetches();
 }
 
 void Tracker::hear(Time now, const PageReport& report) {

@@ -20,6 +20,8 @@ class Tracker {
   void asked(Time now, const Request& request, SegmentIndex first_lacking);
   void given(Time now, const Request& request, std::size_t bytes);
 
+  void given_other_part();  // a key, sound or a key frame
+
   void hear(Time now, const PageReport& report);
   void is_there(Time now);
 

@@ -22,6 +22,10 @@ constexpr Duration kGoneAfter = 10s;
 constexpr Duration kLongestPause = 10min;
 constexpr Duration kLongestBetweenHeartbeats = 20s;
 constexpr Duration kHeartbeatDue = 5s;
+// Reports come every second, which is too often to ask a cluster that has just refused.
+constexpr Duration kBetweenTakeUps = 5s;
+// The next session must find in the store whether this one's close ended the viewing.
+constexpr Duration kTimeToSave = 1s;
 
 constexpr Seconds kMostAhead = 6;    // of the box's clock
 constexpr Seconds kCloseEnough = 2;  // the box need not jump for this
@@ -39,6 +43,7 @@ Outcome outcome_of(const settop::Notice& refusal) {
 
 Outcome outcome_of(std::optional<box::CloseReason> reason) {
   using enum box::CloseReason;
+  if (!reason) return Outcome::kUnavailable;
   if (reason == kTitleErased) return Outcome::kNotFound;
   return reason == kDisplaced ? Outcome::kDisplaced : Outcome::kForbidden;
 }
@@ -72,7 +77,27 @@ void Viewing::ask(Time now, Request request) {
 
 void Viewing::hear(Time now, const PageReport& report) {
   heartbeat_at_ = now;
-  if (!is_admitted()) return;
+  const bool has_moved = report.place && reported_ && report.place != reported_;
+  const bool is_news = has_moved || report.key != PageReport::Key::kNone || report.leaves;
+  if (is_news || (report.place && !reported_)) busy_at_ = now;
+  if (report.place) reported_ = report.place;
+  if (is_admitted()) {
+    heed(now, report);
+  } else if (is_news && !last_word_) {
+    take_up(now, report);
+  }
+}
+
+// A player that holds minutes of film plays on, and may leave, with no request for more.
+void Viewing::take_up(Time now, const PageReport& report) {
+  if (session_.stage() == PlayerSession::Stage::kShut) {
+    if (now < next_take_up_ || title_.timeline.extent.empty()) return;
+    open(now, {.start = reported_.value_or(0), .in_folder = true});
+  }
+  if (!unheeded_ || !unheeded_->leaves) unheeded_ = report;
+}
+
+void Viewing::heed(Time now, const PageReport& report) {
   tracker_->hear(now, report);
   if (!report.leaves) return;
   session_.quit();
@@ -93,7 +118,7 @@ bool Viewing::tick(Time now, bool is_connected) {
   const bool may_be_paused =
       (heartbeat_at_ && beats_within(kGoneAfter)) ||
       (is_connected && parting_ == Parting::kNone && beats_within(kLongestBetweenHeartbeats));
-  return parting_ != Parting::kSaidGoodbye &&
+  return parting_ != Parting::kSaidGoodbye && now < makes_way_at_ &&
          now < busy_at_ + (may_be_paused ? kLongestPause : kGoneAfter);
 }
 
@@ -114,10 +139,19 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
         Answer{Outcome::kUnavailable, "the gateway has yet to read this film's keys"}));
   } else if (notice.kind == kAdmitted) {
     admit(now, notice.frame);
+    if (const auto report = std::exchange(unheeded_, std::nullopt)) heed(now, *report);
   } else if (notice.kind == kRefused) {
+    next_take_up_ = notice.may_pass() ? now + kBetweenTakeUps : kNever;
+    unheeded_.reset();
     refuse_all({outcome_of(notice), notice.text});
   } else if (notice.kind == kClosed) {
-    refuse_all(last_word_.emplace(Answer{outcome_of(notice.close_reason), notice.text}));
+    // What displaced this session may be the same viewing's, at another gateway.
+    const bool may_go_on =
+        !notice.close_reason || notice.close_reason == box::CloseReason::kDisplaced;
+    if (may_go_on) makes_way_at_ = now + kTimeToSave;
+    refuse_all(last_word_.emplace(Answer{.outcome = outcome_of(notice.close_reason),
+                                         .text = notice.text,
+                                         .next_session_decides = may_go_on}));
   } else if (notice.kind == kPlaying) {
     steering_->started_at(notice.frame);
   } else if (notice.kind == kGap) {
@@ -158,6 +192,10 @@ std::optional<FrameIndex> Viewing::frame_named_by(const Request& request) const 
     const Segments segments(timeline);
     return timeline.first_frame(
         segments.first_block(std::min(request.resource.segment, segments.count() - 1)));
+  }
+  // A player that comes back will name its own place, so it must not wait for the store's.
+  if (!request.start && !request.resource.begins_viewing()) {
+    return std::clamp<FrameIndex>(request.resumed_at.value_or(0), 0, timeline.extent.last());
   }
   if (!request.start) return std::nullopt;
   return timeline.frame_at(std::min(*request.start, timeline.length()));
@@ -211,6 +249,7 @@ std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) try {
   }
   if (request.resource.kind == Kind::kSubtitles) return Answer{.subtitles_of = title_.edition_id()};
   if (request.resource.kind == Kind::kKey || request.resource.kind == Kind::kLicence) {
+    tracker_->given_other_part();
     return licence();
   }
   if (request.resource.kind == Kind::kHeader) return header(now, waiting);
@@ -391,6 +430,8 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
     tracker_->given(now, request, bytes);
     const Seconds length = segments_->start_of(resource.segment + 1) - from;
     if (!gap) deck_.call(Deck::Delivered{delivered_ += title_.timeline.frame_at(length)});
+  } else if (!request.head_only) {
+    tracker_->given_other_part();
   }
   return answer;
 }
@@ -465,6 +506,8 @@ void Viewing::steer(Time now) {
   }
   steering_->release_before(segments_->first_block(earliest));
 
+  // A player that reports a picture, and has asked this session for none, holds the film already.
+  if (waiting_.empty() && reported_ && !cursors_.span()) return steering_->rest();
   if (waiting_.empty()) return steering_->idle(segments_->start_of(furthest));
   const Resource& resource = waiting_.front().request.resource;
   // A scan has many requests open, and cannot wait for the box to play from one to the next.

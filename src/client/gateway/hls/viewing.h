@@ -46,6 +46,8 @@ class Viewing {
     kSaidGoodbye,
   };
 
+  void take_up(Time now, const PageReport& report);
+  void heed(Time now, const PageReport& report);
   void advance(Time now);
   void open(Time now, const Request& request);
   std::optional<FrameIndex> frame_named_by(const Request& request) const;
@@ -98,7 +100,11 @@ class Viewing {
 
   Parting parting_ = Parting::kNone;
   Time busy_at_;
+  Time makes_way_at_ = kNever;  // for a new session, once this one has been closed
   std::optional<Time> heartbeat_at_;
+  std::optional<Seconds> reported_;     // the last place that the page named
+  std::optional<PageReport> unheeded_;  // until the admission
+  Time next_take_up_;                   // by a report
 };
 
 }  // namespace kvod::gateway::hls

@@ -371,5 +371,47 @@ TEST_F(HlsViewing, APageThatSaysItHasSeenTheEndHasFinishedForAFact) {
   EXPECT_EQ(closed, box::CloseReason::kEnd);
 }
 
+TEST_F(HlsViewing, APictureThatMovesTakesTheViewingUpThoughNoFilmIsAskedFor) {
+  for (int beat = 0; beat < 5; ++beat, run(1s)) says(590);
+  EXPECT_FALSE(session.is_open()) << "it is paused";
+  for (int picture = 590; picture <= 600; ++picture, run(1s)) says(picture);
+  EXPECT_EQ(named, (Place{5999, true, Evidence::kReported}));
+  EXPECT_TRUE(paused) << "the player holds the film, so none is sent again";
+}
+
+TEST_F(HlsViewing, AGoodbyeThatFindsNoSessionStillEndsTheViewing) {
+  viewing.hear(now, {.place = 20, .leaves = true});
+  run(1s);
+  EXPECT_EQ(closed, box::CloseReason::kQuit);
+}
+
+TEST_F(HlsViewing, APictureThatMovesKeepsItsSessionHoweverMuchThePlayerHolds) {
+  get({});
+  run(5min);
+  for (int picture = 0; picture < 400; ++picture, run(1s)) says(picture);
+  EXPECT_TRUE(stays);
+}
+
+TEST_F(HlsViewing, APlayerThatTakesOnlyKeyFramesIsOnRecord) {
+  get({});
+  EXPECT_EQ(signs_of_play, 0);
+  get({Resource::Kind::kSegment, kKeyFrames, 0});
+  EXPECT_GT(signs_of_play, 0);
+}
+
+TEST_F(HlsViewing, APlayerThatComesBackForAPlaylistNeedsNoStore) {
+  store_down = true;
+  EXPECT_EQ(get({Resource::Kind::kPlaylist}).value().outcome, Outcome::kOk);
+}
+
+TEST_F(HlsViewing, ADisplacedSessionMakesWayThoughItsPlayerKeepsAsking) {
+  get({});
+  box_says({.kind = Kind::kClosed, .close_reason = box::CloseReason::kDisplaced});
+  for (int second = 0; second < 2; ++second, run(1s)) {
+    EXPECT_TRUE(get({Resource::Kind::kSegment, 0, 0}).value().next_session_decides);
+  }
+  EXPECT_FALSE(stays);
+}
+
 }  // namespace
 }  // namespace kvod::gateway::hls::viewing_test

@@ -6,6 +6,7 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
+#include <deque>
 
 #include "base/os/entropy.h"
 #include "client/gateway/rtsp/pass_book.h"
@@ -25,7 +26,8 @@ using asio::use_awaitable;
 
 constexpr Duration kTimeToSetUp = 30s;
 constexpr Duration kTimeToStart = 20s;  // longer than a box waits for the store
-constexpr Duration kLookEvery = 1s;
+constexpr Duration kLookEvery = 500ms;
+constexpr std::size_t kMostReadAhead = 16;  // messages
 
 class Connection final : public Outbox, public Session::Player {
  public:
@@ -48,7 +50,9 @@ class Connection final : public Outbox, public Session::Player {
   // Empty if there will be no more.
   awaitable<std::optional<Request>> read_request() {
     while (true) {
-      Reader::Message message = reader_.next();
+      Reader::Message message =
+          read_ahead_.empty() ? reader_.next() : std::move(read_ahead_.front());
+      if (!read_ahead_.empty()) read_ahead_.pop_front();
       if (std::holds_alternative<Reader::NeedsMore>(message)) {
         std::array<char, 2048> bytes;
         boost::system::error_code ended;
@@ -70,7 +74,32 @@ class Connection final : public Outbox, public Session::Player {
     }
   }
 
-  // An admitted viewer's control waits its turn for as long as the player stays.
+  // Reads what has come, with no wait. Answers go in order, so requests are kept for their turn.
+  bool has_later_control() {
+    const auto is_control = [](const Reader::Message& message) {
+      const auto* request = std::get_if<Request>(&message);
+      return request != nullptr && (request->method == "PAUSE" || request->method == "PLAY" ||
+                                    request->method == "TEARDOWN");
+    };
+    boost::system::error_code ended;
+    if (read_ahead_.size() < kMostReadAhead && channel_->socket().available(ended) > 0) {
+      std::array<char, 2048> bytes;
+      reader_.add({bytes.data(), channel_->socket().read_some(asio::buffer(bytes), ended)});
+    }
+    while (read_ahead_.size() < kMostReadAhead) {
+      Reader::Message message = reader_.next();
+      if (std::holds_alternative<Reader::NeedsMore>(message)) break;
+      if (const auto* interleaved = std::get_if<Reader::Interleaved>(&message)) {
+        session_->heard_rtcp(interleaved->packet);
+      } else {
+        read_ahead_.push_back(std::move(message));
+      }
+    }
+    return std::ranges::any_of(read_ahead_, is_control);
+  }
+
+  // An admitted viewer's control waits its turn for as long as the player stays, and presses
+  // nothing else.
   awaitable<void> await_answer() {
     for (Duration unadmitted{}; unadmitted < kTimeToStart;) {
       boost::system::error_code cancelled;
@@ -79,6 +108,8 @@ class Connection final : public Outbox, public Session::Player {
       if (!awaiting_answer_) co_return;
       if (channel_->peer_has_hung_up()) break;
       if (!channel_->is_watching()) unadmitted += kLookEvery;
+      if (channel_->is_watching() && has_later_control()) session_->call_off_play();
+      if (!awaiting_answer_) co_return;
     }
     end_session();
     answer(Response::refusal(kUnavailable, "the cluster does not answer"));
@@ -253,6 +284,7 @@ class Connection final : public Outbox, public Session::Player {
   std::shared_ptr<Channel> channel_;
   const Services& services_;
   Reader reader_;
+  std::deque<Reader::Message> read_ahead_;
   std::string session_id_;
   std::uint32_t sequence_ = 0;
   bool awaiting_answer_ = false;

@@ -104,6 +104,13 @@ void Session::pause() {
   tuner_.press({Button::kPause});
 }
 
+void Session::call_off_play() {
+  if (!std::exchange(wanted_, std::nullopt)) return;
+  pause();
+  player_.answer(
+      Response::refusal(kUnavailable, "it was still waiting its turn at the next control"));
+}
+
 // FFmpeg also tears a session down to start over by TCP, when no datagram has come.
 void Session::tear_down() {
   if (!session_.has_been_admitted() || receipts_.nothing_got_through()) return;
@@ -259,11 +266,10 @@ void Session::show(const box::FrameRun& run) {
 }
 
 void Session::tell(const settop::Notice& notice) {
-  if (notice.live) {
-    order_.title.timeline.extent = notice.live->extent;
-    if (notice.kind == Kind::kAdmitted && wanted_ && wanted_->frame > notice.frame) {
-      wanted_->frame = notice.frame;
-    }
+  if (notice.live) order_.title.timeline.extent = notice.live->extent;
+  // The box cannot start beyond what the film has, and a live edge means nothing once it is over.
+  if (notice.kind == Kind::kAdmitted && wanted_ && wanted_->frame > notice.frame) {
+    wanted_->frame = notice.frame;
   }
   if (notice.kind == Kind::kAdmitted) session_.takes_film();
   player_.set_watching(session_.is_open());
@@ -288,7 +294,11 @@ void Session::reach_end() {
   const Timeline& timeline = order_.title.timeline;
   const Seconds missed =
       timeline.length() - timeline.time_of(scale_ > 1 ? shown_ : receipts_.reached().value_or(0));
-  if (missed <= kLatestReceipt) name_place(timeline.extent.last(), true, io::Loop::now());
+  const bool ends_in_a_gap =
+      scale_ == 1 && timeline.length() - timeline.time_of(shown_) > PlayerSession::kLastMoments;
+  if (missed <= kLatestReceipt && !ends_in_a_gap) {
+    name_place(timeline.extent.last(), true, io::Loop::now());
+  }
   session_.suspend();
 }
 
@@ -303,16 +313,16 @@ void Session::name_place(FrameIndex frame, bool finished, Time at) {
 void Session::closed(const settop::Notice& notice) {
   if (!wanted_ && !paused_) emit([](playout::Playout& playout) { return playout.finish(); });
   flowing_ = false;
-  services_.passes.drop(order_.key, session_.grant());
   const bool has_ended = notice.close_reason == box::CloseReason::kEnd ||
                          notice.close_reason == box::CloseReason::kSuspended;
+  if (notice.close_reason && !has_ended) services_.passes.drop(order_.key, session_.grant());
   if (wanted_ && has_ended) {
     wanted_->frame = wanted_->frame.value_or(key_frame_before(shown_));  // it ended under a PLAY
     if (wanted_->stage != Wanted::LeadIn::kEncoding) request();
     return;
   }
   if (std::exchange(wanted_, std::nullopt)) {
-    player_.answer(Response::refusal(kForbidden, notice.text));
+    player_.answer(Response::refusal(notice.close_reason ? kForbidden : kUnavailable, notice.text));
   }
   goodbye_ = {notice.text, io::Loop::now() + carrier_.time_to_drain()};
   say_goodbye();
@@ -352,10 +362,12 @@ void Session::keep_checking() {
   next_check_.async_wait([weak = weak_from_this()](const boost::system::error_code&) {
     const auto self = weak.lock();
     if (!self) return;
-    self->keep_time();
-    self->say_goodbye();
-    self->read_receipts();
-    self->follow_receipts();
+    self->tuner_.attempt([&] {
+      self->keep_time();
+      self->say_goodbye();
+      self->read_receipts();
+      self->follow_receipts();
+    });
     self->keep_checking();
   });
 }

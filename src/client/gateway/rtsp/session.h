@@ -43,6 +43,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   // Answered once the picture has started, so that the answer can say exactly where.
   void play(Range range, int scale);
   void pause();
+  void call_off_play();  // that has yet to be answered
   void tear_down();
   // Answers a GET_PARAMETER that has these names, one a line.
   std::string parameters(const std::string& names) const;

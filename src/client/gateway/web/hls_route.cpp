@@ -57,16 +57,21 @@ std::string_view type_of(const hls::Resource& resource) {
   return resource.rendition > hls::kMainRendition ? "audio/mp4" : "video/mp4";
 }
 
-// A HEAD must change nothing (RFC 9110, 9.2.1), so it begins no viewing.
-Response head_of_master_playlist(const hls::Sessions::Order& order, const hls::Resource& resource,
-                                 const Services& services) {
+// A HEAD must change nothing (RFC 9110, 9.2.1), so it neither begins a viewing nor takes one up.
+Response head_with_no_viewing(const hls::Sessions::Order& order, const hls::Resource& resource,
+                              const Services& services) {
   if (!services.library.is_loaded()) {
     return Response::say(HttpStatus::service_unavailable, Library::kNotLoaded);
   }
-  const std::optional<Title> title = services.library.find(order.title);
+  const std::optional<Title> title = order.find_title(services.library);
   if (!title) return Response::say(HttpStatus::not_found, "no such title");
-  auto why_not = services.library.why_not(order.pass.token.claim, *title, services.date());
-  if (title->protection && !resource.form.is_mp4()) why_not = Protection::kOnlyEncrypted;
+  if (!resource.exists_in(*title)) {
+    return Response::say(HttpStatus::not_found, "the film has no such track or segment");
+  }
+  const bool is_new = order.pass.grant.empty();
+  auto why_not = services.library.why_not(order.pass.token.claim, *title,
+                                          is_new ? std::optional(services.date()) : std::nullopt);
+  if (is_new && title->protection && !resource.form.is_mp4()) why_not = Protection::kOnlyEncrypted;
   return why_not ? Response::say(HttpStatus::forbidden, *why_not)
                  : Response{.type = type_of(resource)};
 }
@@ -111,8 +116,8 @@ Response to_response(const hls::Resource& resource, hls::Answer answer) {
 }
 
 // A player that seeks hangs up on its last request, which must then stop steering the box.
-asio::awaitable<hls::Answer> await_answer(hls::Sessions::Order order, hls::Request request,
-                                          Channel& channel, const Services& services) {
+asio::awaitable<hls::Answer> ask_once(hls::Sessions::Order order, hls::Request request,
+                                      Channel& channel, const Services& services) {
   // Players come back at once after a restart, and need the catalog for their subtitles.
   asio::steady_timer nap(channel.get_executor());
   for (Duration waited{}; !services.library.is_loaded() && waited < 3s; waited += 20ms) {
@@ -132,6 +137,22 @@ asio::awaitable<hls::Answer> await_answer(hls::Sessions::Order order, hls::Reque
   services.hls.ask(order, std::move(request), channel.shared_from_this(), services);
   while (!*answer) co_await channel.sleep_until_woken();
   co_return std::move(**answer);
+}
+
+asio::awaitable<hls::Answer> await_answer(const hls::Sessions::Order& order,
+                                          const hls::Request& request, Channel& channel,
+                                          const Services& services) {
+  constexpr Duration kAskAgainAfter = 250ms;
+  constexpr Duration kLongestHandOver = 3s;
+  asio::steady_timer nap(channel.get_executor());
+  for (Duration waited{};; waited += kAskAgainAfter) {
+    hls::Answer answer = co_await ask_once(order, request, channel, services);
+    if (!answer.next_session_decides || !request.in_folder || waited >= kLongestHandOver) {
+      co_return answer;
+    }
+    nap.expires_after(kAskAgainAfter);
+    co_await nap.async_wait(asio::use_awaitable);
+  }
 }
 
 }  // namespace
@@ -164,7 +185,7 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
     co_return Response::say(HttpStatus::forbidden, services.fault_of_token(url.parameter("token")));
   }
   const bool is_heard =
-      is_news && services.hls.hear(order.pass, page_report_of(url, file == "leave"));
+      is_news && services.hls.hear(order.pass, page_report_of(url, file == "leave"), services);
   if (file == hls::kSteeringName) {
     co_return Response{.type = "application/json", .text = std::string(hls::kSteeringManifest)};
   }
@@ -184,7 +205,14 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
                            .resumed_at = resumed_at,
                            .head_only = request.method() == boost::beast::http::verb::head,
                            .site = is_dash ? site_of(request, channel) : ""};
-  if (asked.head_only && !in_folder) co_return head_of_master_playlist(order, *resource, services);
+  if (asked.head_only && !services.hls.is_under_way(order.pass)) {
+    co_return head_with_no_viewing(order, *resource, services);
+  }
+  // As with a licence, the key is withheld before the block has reached the box.
+  if (resource->kind == hls::Resource::Kind::kKey &&
+      services.library.blocks(order.pass.token.claim.subscriber)) {
+    co_return Response::say(HttpStatus::forbidden, "the account is blocked");
+  }
   hls::Answer answer = co_await await_answer(order, asked, channel, services);
   if (!answer.subtitles_of) co_return to_response(*resource, std::move(answer));
   const auto webvtt =

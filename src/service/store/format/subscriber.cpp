@@ -89,6 +89,7 @@ std::string encode(const Household& household) {
     entry.set_arrived(ms_into(seat.session, seat.arrived));
     entry.set_until(to_ms(seat.until));
     entry.set_state(raw(seat.state));
+    entry.set_may_be_paused(seat.may_be_paused);
   }
   if (household.roll_call) out.set_roll_call(to_ms(*household.roll_call));
   return versioned(out);
@@ -108,7 +109,8 @@ Household decode_household(std::string_view value) {
          .node = seat.has_node() ? std::optional(AccessId{seat.node()}) : std::nullopt,
          .arrived = date_into(session, seat.arrived()),
          .until = from_ms(seat.until()),
-         .state = static_cast<Household::State>(seat.state())});
+         .state = static_cast<Household::State>(seat.state()),
+         .may_be_paused = seat.may_be_paused()});
   }
   if (in.has_roll_call()) household.roll_call = from_ms(in.roll_call());
   return household;
