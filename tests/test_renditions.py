@@ -183,3 +183,21 @@ def test_a_rendition_is_restored_mended_and_made_again(tmp_path):
         cluster.kvod("ingest", film, "--disks-gone")
         assert listed()["state"] == "on view" and files_of(cluster, listed()) == [3, 3]
         cluster.switch_off(*cluster.running)
+
+
+def test_a_lost_variant_holds_up_no_other(tmp_path):
+    with Machines(tmp_path / "state") as cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 2), "--renditions", "36p:300")
+        [title] = on_view(cluster, "film")
+        servers = [node for node in cluster.running if node.startswith("server")]
+        cluster.switch_off(*servers)
+        for file in cluster.folder.glob(f"server-*/{title['id']}.asset"):
+            file.unlink()
+        cluster.switch_on(*servers)
+        wait_until(lambda: cluster.kvod(
+            "watch", "film", "--output", tmp_path / "box.ts", expect=None).returncode == 0)
+        assert height_of(tmp_path / "box.ts") == 36
+        url = hls_url(cluster, 1, title="film")
+        player = wait_until(lambda: (new := Fetcher(url)).master.count("X-STREAM-INF") == 1 and new)
+        folder = re.search(r"^(\S+)/v1_0.m3u8", player.master, re.MULTILINE)[1]
+        assert [player.get(f"{folder}/{name}")[0] for name in ("0-0.ts", "v1_0-0.ts")] == [404, 200]

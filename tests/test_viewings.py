@@ -523,11 +523,11 @@ def test_an_rtsp_pause_calls_off_a_play_that_waits(cluster):
 
 def test_an_rtsp_film_whose_ending_is_a_gap_stays_unfinished(cluster):
     with CableBox(rtsp_url(cluster, 9006)) as box:
-        assert box.ask("PLAY", Range=f"npt={FRAMES / FPS - 12}-") == 200
+        assert box.ask("PLAY", Range=f"npt={FRAMES / FPS - 9}-") == 200
         with frozen(cluster, "access"):
-            box.socket.settimeout(20)
-            with contextlib.suppress(TimeoutError):
-                while not box.ended:
-                    box.read_packet()
+            give_up = time.monotonic() + 30
+            while not box.ended and time.monotonic() < give_up:
+                box.read_packet()
     cluster.wait_until_healthy()
-    assert wait_until(lambda: cluster.json("subscriber", "show", 9006)["positions"])[0]["frame"] > 0
+    wait_until(lambda: records_of(cluster, 9006))
+    assert stored_place(cluster, 9006) != 0

@@ -131,6 +131,11 @@ std::vector<ServerId> Directory::copies_of(TitleId id) const {
   return stocked;
 }
 
+bool Directory::is_a_lost_variant(const Title& asset) const {
+  const auto is_whole = [&](const Variant& variant) { return !copies_of(variant.id).empty(); };
+  return std::ranges::any_of(asset.variants, is_whole) && copies_of(asset.id).empty();
+}
+
 bool Directory::lacks_an_asset_of(const Title& edition) const {
   return std::ranges::any_of(edition.assets_of_edition(),
                              [this](TitleId asset) { return copies_of(asset).empty(); });

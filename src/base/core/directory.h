@@ -55,6 +55,8 @@ class Directory {
   std::vector<ServerId> copies_of(TitleId id) const;
   // Whether no server has the edition's main asset, or none has one of its renditions.
   bool lacks_an_asset_of(const Title& edition) const;
+  // Whether no server has this asset, though another of its edition could stand in for it.
+  bool is_a_lost_variant(const Title& asset) const;
   // How much of the cluster the title takes, in whole servers.
   double load_of(TitleId id) const;
 

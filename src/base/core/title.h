@@ -50,6 +50,7 @@ struct Variant {
   std::uint32_t peak_kbps = 0;  // of its largest segment
   VideoTraits video;
   Rate rate = kOneStream;
+  bool is_lost = false;  // only a gateway's library knows this
 
   bool operator==(const Variant&) const = default;
 };

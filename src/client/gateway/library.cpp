@@ -66,6 +66,12 @@ void Library::replace(const Directory& directory) {
   for (const Entry& entry : entries->by_name) ranked.emplace(rank_of(entry.title), &entry);
   for (const auto& [rank, entry] : ranked) entries->as_listed.push_back(entry);
   auto titles = directory.titles();
+  for (auto& [id, title] : titles) {
+    for (Variant& variant : title.variants) {
+      const Title* asset = directory.find(variant.id);
+      variant.is_lost = asset == nullptr || directory.is_a_lost_variant(*asset);
+    }
+  }
   const std::scoped_lock lock(mutex_);
   entries_ = std::move(entries);
   const Time now = std::chrono::steady_clock::now();
@@ -143,9 +149,20 @@ std::optional<Title> Library::find_retired(std::string_view name) const {
   return last != nullptr ? std::optional(*last) : std::nullopt;
 }
 
+bool Library::has_lost(TitleId edition, std::size_t variant) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = titles_.find(edition);
+  return found != titles_.end() && variant < found->second.variants.size() &&
+         found->second.variants[variant].is_lost;
+}
+
 Title Library::complete(Title title) const {
   if (const std::optional<Title> listed = find(title.edition_id())) {
     if (listed->protection) title.protection = listed->protection;
+    for (Variant& variant : title.variants) {
+      const Variant* known = listed->find_variant(variant.id);
+      variant.is_lost = known != nullptr && known->is_lost && variant.id != title.id;
+    }
     title.subtitles = listed->subtitles;
     title.captions = listed->captions;
     const Variant* own = listed->find_variant(title.id);

@@ -37,6 +37,7 @@ class Library {
   std::optional<Title> find(std::string_view name) const;
   std::optional<Title> find(TitleId id) const;                     // even a retired one
   std::optional<Title> find_retired(std::string_view name) const;  // the last that was
+  bool has_lost(TitleId edition, std::size_t variant) const;
   // Adds what a box is not told of its title.
   Title complete(Title title) const;
   // What the title had before its present protection, for as long as a grant from then can last.

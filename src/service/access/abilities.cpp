@@ -34,7 +34,9 @@ const Title& best_for(const wire::Describe& request, const Title& title,
                       const Directory& directory) {
   const Title* best = &title;
   for (auto next = std::ranges::find(title.variants, title.id, &Variant::id);
-       next != title.variants.end() && check_abilities(request, *best); ++next) {
+       next != title.variants.end() &&
+       (check_abilities(request, *best) || directory.is_a_lost_variant(*best));
+       ++next) {
     if (const Title* lesser = directory.find(next->id)) best = lesser;
   }
   return *best;

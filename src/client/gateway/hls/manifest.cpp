@@ -151,10 +151,11 @@ class Manifest {
   // A player switches only within a set, and so between pictures of one codec and range.
   void add_pictures(Rendition rendition) {
     std::map<std::pair<VideoCodec, DynamicRange>, Node> sets;
-    for (VariantIndex index = 0; const Title& variant : variants_) {
+    for (const VariantIndex index : variants_on_offer(title_)) {
+      const Title& variant = variants_[index];
       const auto [kind, is_new] = sets.try_emplace({variant.video.codec, variant.video.range});
       if (is_new) kind->second = add_picture_set(rendition, sets.size() - 1);
-      add_variant(kind->second, rendition, index++);
+      add_variant(kind->second, rendition, index);
     }
   }
 

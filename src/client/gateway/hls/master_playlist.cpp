@@ -79,12 +79,12 @@ class MasterPlaylist {
     text += fmt::format("#EXT-X-CONTENT-STEERING:SERVER-URI=\"{}/{}\"\n", folder_, kSteeringName);
     text += subtitles() + captions() + variants(Sound::kAac);
     if (title_.audio_streams() > title_.audio_tracks.size()) text += variants(Sound::kOriginal);
-    for (VariantIndex index = 0; const Title& variant : variants_) {
-      text +=
-          fmt::format("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\"{},{}\n",
-                      1000 * peak_kbps(variant, kbps_, kKeyFrames), codec_string(variant.video),
-                      size_and_range_of(variant.video),
-                      uri_attribute({Resource::Kind::kPlaylist, kKeyFrames, 0, form_, index++}));
+    for (const VariantIndex index : variants_on_offer(title_)) {
+      const Title& variant = variants_[index];
+      text += fmt::format("#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={:.0f},CODECS=\"{}\"{},{}\n",
+                          1000 * peak_kbps(variant, kbps_, kKeyFrames), codec_string(variant.video),
+                          size_and_range_of(variant.video),
+                          uri_attribute({Resource::Kind::kPlaylist, kKeyFrames, 0, form_, index}));
     }
     return text;
   }
@@ -129,7 +129,8 @@ class MasterPlaylist {
     }
     const bool has_group = title_.audio_streams() > (form_.is_mp4() ? 0 : 1);
     std::string text = has_group ? members : "";
-    for (VariantIndex index = 0; const Title& variant : variants_) {
+    for (const VariantIndex index : variants_on_offer(title_)) {
+      const Title& variant = variants_[index];
       std::set<std::string> codecs = sound_codecs;
       codecs.insert(codec_string(variant.video));
       text += fmt::format(
@@ -139,7 +140,7 @@ class MasterPlaylist {
           has_group ? fmt::format(",AUDIO=\"{}\"", group) : "",
           subtitles().empty() ? "" : ",SUBTITLES=\"text\"",
           captions().empty() ? "" : ",CLOSED-CAPTIONS=\"cc\"",
-          uri({Resource::Kind::kPlaylist, kMainRendition, 0, form_, index++}));
+          uri({Resource::Kind::kPlaylist, kMainRendition, 0, form_, index}));
     }
     return text;
   }

@@ -110,6 +110,16 @@ std::string mp4_tags(const Title& title, Rendition rendition, Form form, Variant
 
 }  // namespace
 
+std::vector<VariantIndex> variants_on_offer(const Title& title) {
+  if (title.variants.empty()) return {0};
+  std::vector<VariantIndex> whole;
+  for (VariantIndex index = 0; const Variant& variant : title.variants) {
+    if (!variant.is_lost) whole.push_back(index);
+    ++index;
+  }
+  return whole;
+}
+
 std::vector<Title> variants_of(const Title& title) {
   std::vector<Title> all(std::max<std::size_t>(1, title.variants.size()), title);
   for (std::size_t each = 0; each < title.variants.size(); ++each) {

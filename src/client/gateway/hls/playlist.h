@@ -16,6 +16,7 @@ using VariantIndex = std::int32_t;  // into Title::variants; 0 for a title that 
 
 // The title as each of its variants in turn, or else just as it is.
 std::vector<Title> variants_of(const Title& title);
+std::vector<VariantIndex> variants_on_offer(const Title& title);  // those that are not lost
 
 // A film's division into segments of whole blocks.
 class Segments {

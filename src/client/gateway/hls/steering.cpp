@@ -39,15 +39,16 @@ void Steering::started_at(FrameIndex frame) {
   if (frame == clock_ && received_.contains(timeline_.block_of(frame))) jumping_ = false;
 }
 
-// If later film has not been coming, it is an outage, and the block will be asked for again.
+// The box has waited as long as a viewer may. If it has no later film either, this is an outage,
+// and the block will be asked for again.
 void Steering::passed_over(Time now, FrameIndex first, FrameIndex count) {
   presented(std::min(first + count, timeline_.extent.last()));
   const BlockIndex block = timeline_.block_of(first);
   const auto& held = held_[asset_];
   const auto next = held.upper_bound(block);
-  const bool overtaken = next != held.end() && follows_soon(next->first, block) &&
-                         now >= next->second.since + kRepairTime;
-  if (overtaken || block == timeline_.blocks() - 1) given_up_ = {block, now};
+  const bool overtaken = next != held.end() && follows_soon(next->first, block);
+  std::erase_if(given_up_, [now](const auto& each) { return now >= each.second; });
+  if (overtaken || block == timeline_.blocks() - 1) given_up_[block] = now + kRepairTime;
 }
 
 Cache::Ref Steering::find(TitleId asset, BlockIndex block) const {
@@ -76,7 +77,7 @@ void Steering::jump(BlockIndex block) {
 void Steering::switch_to(TitleId asset, BlockIndex block) {
   asset_ = asset;
   received_ = {};
-  given_up_.reset();
+  given_up_.clear();
   deck_.call(Deck::SwitchTo{asset});
   jump(block);
   went_back_ = true;  // the box may have left this asset only a moment ago, at a later place
@@ -111,7 +112,9 @@ void Steering::hurry(BlockIndex block) {
 }
 
 bool Steering::is_gap(Time now, BlockIndex block) const {
-  return given_up_ == std::pair(block, now) || (!went_back_ && is_passed_over(now, block));
+  const auto lost = given_up_.find(block);
+  return (lost != given_up_.end() && now < lost->second) ||
+         (!went_back_ && is_passed_over(now, block));
 }
 
 bool Steering::is_passed_over(Time now, BlockIndex block) const {

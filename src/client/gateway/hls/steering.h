@@ -34,7 +34,8 @@ class Steering {
   // Jumps to the block if that is the next to come, so that it comes at once. After each other jump
   // it gains only a player's usual buffer that way.
   void hurry(BlockIndex block);
-  // Whether the box has come to the block, and for 2 s has had only the film after it.
+  // Whether the box has played past the block, or waited 2 s to start there, with only the film
+  // after it.
   bool is_gap(Time now, BlockIndex block) const;
   // With nothing to bring: plays on unless the box is far past what the player has asked for.
   void idle(Seconds asked_until);
@@ -63,9 +64,9 @@ class Steering {
   bool jumping_ = false;
   bool went_back_ = false;  // so later film may only have been on its way
   bool paused_ = false;
-  std::optional<Time> passed_over_at_;                   // the target of the jump
-  std::optional<std::pair<BlockIndex, Time>> given_up_;  // in play, and when
-  BlockSet received_;  // the box may believe that it still has these
+  std::optional<Time> passed_over_at_;   // the target of the jump
+  std::map<BlockIndex, Time> given_up_;  // in play, and when it is worth asking again
+  BlockSet received_;                    // the box may believe that it still has these
   // By asset, until the player has taken them.
   std::map<TitleId, absl::btree_map<BlockIndex, Held>> held_;
 };

@@ -44,7 +44,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
       if (const auto frame = std::exchange(seek_cut_short_, std::nullopt)) {
         box_says({.kind = Kind::kPlaying, .frame = *frame});
       }
-      if (!opening && !paused && !outage) play();
+      if (!opening && !paused && !outage && film.id != unreachable) play();
       if (!store_down && std::exchange(recalling, false)) session.recall({stored});
       stays = viewing.tick(now, connected);
     }
@@ -108,6 +108,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   FrameIndex stored = 0;
   std::set<BlockIndex> lost;
   bool outage = false;
+  TitleId unreachable{};
   bool store_down = false;
   FrameIndex watched = 0;
   std::optional<FrameIndex> first_frame;

@@ -27,7 +27,9 @@ constexpr Duration kBetweenTakeUps = 5s;
 // The next session must find in the store whether this one's close ended the viewing.
 constexpr Duration kTimeToSave = 1s;
 
-constexpr Seconds kMostAhead = 6;    // of the box's clock
+constexpr Duration kLongestTurn =
+    4s;                            // of a variant that brings no film: twice what a start may take
+constexpr Seconds kMostAhead = 6;  // of the box's clock
 constexpr Seconds kCloseEnough = 2;  // the box need not jump for this
 
 // From a box's live edge. The box has film for 2 s beyond it, and a player wants three segments
@@ -125,6 +127,9 @@ bool Viewing::tick(Time now, bool is_connected) {
 void Viewing::tune(const Title& title, std::string folder) {
   title_ = title;
   if (!title.variants.empty()) variants_ = variants_of(title);
+  if (const Variant* own = title.find_variant(title.id)) {
+    wanted_ = static_cast<VariantIndex>(own - title.variants.data());
+  }
   folder_ = std::move(folder);
 }
 
@@ -175,6 +180,7 @@ void Viewing::arrived(Time now, TitleId title, BlockIndex block, Cache::Ref pack
         last_word_.emplace(Answer{Outcome::kNotFound, "this title is not real video"}));
   }
   steering_->arrived(now, title, block, std::move(package));
+  progress_at_ = now;
   advance(now);
 }
 
@@ -376,6 +382,7 @@ void Viewing::note(Time now, const Request& request) {
   if (cursors_.note(now, resource, segments_->at(tracker_->picture())) == Cursors::Step::kSeeks) {
     tracker_->jumped(now, request);
     gaps_.clear();
+    if (delivered_ > 0) silenced_.clear();
     if (std::abs(segments_->start_of(resource.segment) - steering_->clock()) > kCloseEnough) {
       steering_->jump(segments_->first_block(resource.segment));
     }
@@ -404,12 +411,15 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
   const Seconds from = segments_->start_of(resource.segment);
   const bool key_frame = resource.rendition == kKeyFrames;
   Answer answer;
-  if (const auto missing = first_missing(resource)) {
+  const Answer as_a_gap{Outcome::kGap, fmt::format("the film has a gap at {:.2f} s", from)};
+  if (resource.rendition == kMainRendition && silenced_.contains(resource.segment)) {
+    answer = as_a_gap;
+  } else if (const auto missing = first_missing(resource)) {
     // The box can find a gap only in the asset that it brings.
     if (source_of(resource, *missing).id != steering_->asset()) return std::nullopt;
     if (steering_->is_gap(now, *missing)) gaps_.insert(resource.segment);
     if (!gaps_.contains(resource.segment)) return std::nullopt;
-    answer = {Outcome::kGap, fmt::format("the film has a gap at {:.2f} s", from)};
+    answer = as_a_gap;
   } else if (!key_frame &&
              from > std::max(steering_->clock(), scanned_from_.value_or(0)) + kMostAhead) {
     awaits_clock_ = true;
@@ -417,6 +427,7 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
   }
 
   const bool gap = answer.outcome == Outcome::kGap;
+  if (resource.rendition > kMainRendition && gap) silenced_.insert(resource.segment);
   std::size_t bytes = 0;
   for (auto [block, end] = blocks_of(resource); block < end; ++block) {
     const Title& asset = source_of(resource, block);
@@ -484,7 +495,18 @@ std::optional<BlockIndex> Viewing::first_missing(const Resource& resource) const
 
 // The box brings one variant at a time: that of the longest wait for pictures, or else the last
 // that was asked for.
-void Viewing::follow_variant() {
+void Viewing::follow_variant(Time now) {
+  // A variant whose servers are all down must not hold up the requests for another.
+  const auto is_in_vain = [&](const Waiting& waiting) {
+    const Resource& resource = waiting.request.resource;
+    return resource.is_of_pictures() && variant(resource.variant).id == steering_->asset() &&
+           now >= std::max(waiting.since, progress_at_) + kLongestTurn;
+  };
+  if (!variants_.empty()) {
+    waiting_.sort([&](const Waiting& one, const Waiting& other) {
+      return !is_in_vain(one) && is_in_vain(other);
+    });
+  }
   const auto waits = std::ranges::find_if(
       waiting_, [](const Waiting& waiting) { return waiting.request.resource.is_of_pictures(); });
   if (waits != waiting_.end()) wanted_ = waits->request.resource.variant;
@@ -492,12 +514,13 @@ void Viewing::follow_variant() {
   const SegmentIndex from = waiting_.empty() ? segments_->at(steering_->clock())
                                              : waiting_.front().request.resource.segment;
   steering_->switch_to(variant(wanted_).id, segments_->first_block(from));
+  progress_at_ = now;
   gaps_.clear();
 }
 
 // The box serves the request that has waited longest.
 void Viewing::steer(Time now) {
-  follow_variant();
+  follow_variant(now);
   const SegmentIndex shown = segments_->at(tracker_->picture());
   auto [earliest, furthest] = cursors_.span().value_or(std::pair(shown, shown));
   for (const Waiting& waiting : waiting_) {

@@ -73,7 +73,7 @@ class Viewing {
   std::pair<BlockIndex, BlockIndex> blocks_of(const Resource& resource) const;
   std::optional<BlockIndex> first_missing(const Resource& resource) const;
   void steer(Time now);
-  void follow_variant();
+  void follow_variant(Time now);
 
   double kbps_;
   PlayerSession& session_;
@@ -90,10 +90,12 @@ class Viewing {
   std::map<BlockIndex, Cache::Ref> borrowed_;  // by the box, before its admission
   std::list<Waiting> waiting_;
   Cursors cursors_;
-  VariantIndex wanted_ = 0;      // by the last request for pictures
-  std::set<SegmentIndex> gaps_;  // since the last seek, so that all renditions agree
+  VariantIndex wanted_ = 0;          // by the last request for pictures
+  std::set<SegmentIndex> gaps_;      // since the last seek, so that all renditions agree
+  std::set<SegmentIndex> silenced_;  // the player holds their silence, so only a slate goes with it
   // The furthest that the box has been in this scan. In a rewind the player's sound lags behind.
   std::optional<Seconds> scanned_from_;
+  Time progress_at_;  // the last switch, or arrival of film
   FrameIndex delivered_ = 0;
   std::uint8_t picture_counter_ = 0;  // of the last package that the player was given
   bool awaits_clock_ = false;         // nothing else holds back some request

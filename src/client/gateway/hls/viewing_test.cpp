@@ -234,5 +234,23 @@ TEST_F(HlsViewing, HeartbeatsKeepAPausedViewingThoughNoConnectionStays) {
   EXPECT_FALSE(stays);
 }
 
+TEST_F(HlsViewing, ASlateComesWhenTheBoxGivesUpThoughTheFilmAfterItWasHeldUp) {
+  lost = {20, 21, 22, 23};
+  EXPECT_EQ(fetch(0, 10), Outcome::kOk);
+  while (at < 20) run(500ms);
+  lost = {20};
+  patience = 500ms;
+  EXPECT_EQ(get({Resource::Kind::kSegment, 0, 10}).value_or(Answer{}).outcome, Outcome::kGap);
+}
+
+TEST_F(HlsViewing, SilenceThatWasGivenGetsItsSlateThoughTheFilmHasComeSince) {
+  film.audio_tracks = {"eng", "fra"};
+  lost = {20};
+  EXPECT_EQ(fetch(0, 10), Outcome::kOk);
+  EXPECT_EQ(get({Resource::Kind::kSegment, 1, 10}).value().outcome, Outcome::kGap);
+  const Cache::Ref another_viewers = cache.put(film, 20, any_block());
+  EXPECT_EQ(fetch(10, 11), Outcome::kGap);
+}
+
 }  // namespace
 }  // namespace kvod::gateway::hls::viewing_test

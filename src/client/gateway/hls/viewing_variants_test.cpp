@@ -105,5 +105,13 @@ TEST_F(HlsVariants, ASilentPlayerMayHoldMoreOfALowRate) {
   EXPECT_EQ(place, 0);
 }
 
+TEST_F(HlsVariants, OneThatBringsNoFilmHoldsUpNoOther) {
+  take(0, 0, 3);
+  unreachable = film.variants[2].id;
+  const auto reply = std::make_shared<Request::Reply>([](const Answer& /*given*/) {});
+  viewing.ask(now, {.resource = segment(2, 3), .in_folder = true, .reply = reply});
+  take(0, 30, 31);
+}
+
 }  // namespace
 }  // namespace kvod::gateway::hls::viewing_test

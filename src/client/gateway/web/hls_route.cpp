@@ -208,6 +208,11 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   if (asked.head_only && !services.hls.is_under_way(order.pass)) {
     co_return head_with_no_viewing(order, *resource, services);
   }
+  if (resource->is_of_pictures() && in_folder &&
+      services.library.has_lost(auth::Grant::read(order.pass.grant).value_or(auth::Grant{}).title,
+                                resource->variant)) {
+    co_return Response::say(HttpStatus::not_found, "this rendition is lost; the others are whole");
+  }
   // As with a licence, the key is withheld before the block has reached the box.
   if (resource->kind == hls::Resource::Kind::kKey &&
       services.library.blocks(order.pass.token.claim.subscriber)) {
