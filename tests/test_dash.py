@@ -76,10 +76,11 @@ def test_dolby_sound_has_its_twin_and_a_track_that_has_ended_has_its_own_rate(cl
 
 
 @pytest.mark.parametrize("url_of", [dash_url, cmaf_url])
-def test_shaka_player_has_a_subtitle_at_its_time(cluster, tmp_path, url_of):
-    name = url_of.__name__
+@pytest.mark.parametrize("seconds", [4, 90])
+def test_shaka_player_has_a_subtitle_at_its_time(cluster, tmp_path, url_of, seconds):
+    name = f"{url_of.__name__}{seconds}"
     (tmp_path / "words.srt").write_text(f"1\n00:00:01,000 --> 00:00:03,500\n{name}\n")
-    film = make_film(tmp_path / "bare.mkv", "-c:a", "aac", picture="s=160x90:r=25:d=90")
+    film = make_film(tmp_path / "bare.mkv", "-c:a", "aac", picture=f"s=160x90:r=25:d={seconds}")
     ffmpeg("-i", film, "-i", tmp_path / "words.srt", "-map", "0:v", "-map", 1, "-c", "copy",
            "-avoid_negative_ts", "disabled", "-vf", "setpts=PTS-STARTPTS", "-c:v", "libx264",
            "-metadata:s:s", "language=fre", tmp_path / f"{name}.mkv")

@@ -498,14 +498,14 @@ def test_an_rtsp_link_to_the_live_edge_opens_a_whole_film_at_its_beginning(clust
 
 
 def test_an_rtsp_player_that_reached_the_end_keeps_its_grant(cluster, tmp_path):
-    cluster.kvod("ingest", make_small_film(tmp_path / "brief.mp4", 1))
-    url = rtsp_url(cluster, 9003, title="brief")
+    cluster.kvod("ingest", make_small_film(tmp_path / "fleet.mp4", 1))
+    url = rtsp_url(cluster, 9003, title="fleet")
     with CableBox(url) as box:
         assert box.ask("PLAY") == 200
         while not box.ended:
             box.read_packet()
-    cluster.kvod("titles", "rename", "brief", "briefer")
-    wait_until(lambda: Fetcher(hls_url(cluster, 9004, title="brief")).status == 404)
+    cluster.kvod("titles", "rename", "fleet", "fleeter")
+    wait_until(lambda: Fetcher(hls_url(cluster, 9004, title="fleet")).status == 404)
     with CableBox(url) as box:
         assert box.ask("PLAY", Range="npt=0-") == 200
 
@@ -517,7 +517,7 @@ def test_an_rtsp_pause_calls_off_a_play_that_waits(cluster):
         with frozen(cluster, "access"):
             assert box.say(f"PLAY {rest}Range: npt=96-\r\n\r\nPAUSE {rest}\r\n") == 503
             assert box.say("") == 200
-        assert box.ask("PLAY") == 200 and box.start_s() < 90
+        assert box.ask("PLAY") == 200 and box.start_s() == 96
     cluster.wait_until_healthy()
 
 

@@ -142,6 +142,7 @@ def test_a_reload_in_a_pause_stays_on_that_picture(playing):
 def test_a_reload_does_not_begin_a_finished_film_again(playing):
     playing.seek(FRAMES - 5)
     playing.says("The end")
+    wait_until(lambda: "Finished" in playing.text("#notices .saved"))
     playing.driver.refresh()
     time.sleep(1)
     assert playing.all("#player[data-state=closed]") and not playing.all("#notices .admitted")
@@ -153,8 +154,47 @@ def test_a_reload_of_a_displaced_tab_stops_nobody(cluster, playing, subscriber, 
     playing.driver.refresh()
     time.sleep(1)
     assert playing.all("#player[data-state=closed]") and not playing.all("#notices .admitted")
+    assert "displaced" in playing.text("#state")[0]
     other.quit()
     playing.press("#toggle", "playing")
+
+
+def test_a_bookmark_in_a_pause_with_no_connection_is_set_on_that_picture(playing):
+    playing.press("#toggle", "paused")
+    paused_at = playing.still_frame()
+    playing.driver.refresh()
+    playing.one("#bookmark").click()
+    playing.one("#bookmarks .go")
+    [marked] = playing.driver.execute_script("return history.state.bookmarks")
+    assert abs(marked - paused_at) <= 1
+    playing.says("Paused")
+
+
+def test_the_list_returns_after_an_unblock(cluster, page, subscriber):
+    cluster.kvod("subscriber", "block", subscriber)
+    secret = token(cluster, subscriber)
+    wait_until(lambda: cluster.http(
+        "gateway:0", "/api/titles", headers={"Authorization": f"Bearer {secret}"})[0] == 403)
+    page.visit(f"/#token={secret}")
+    wait_until(lambda: "blocked" in page.text("#problem")[0])
+    cluster.kvod("subscriber", "unblock", subscriber)
+    page.one("#films li")
+
+
+def test_live_on_a_list_that_is_out_of_date_keeps_the_place(cluster, page, subscriber):
+    place = save_place(cluster, subscriber, 1000)
+    page.visit(f"/#token={token(cluster, subscriber)}")
+    page.one("#unfinished li")
+    page.driver.execute_script("""
+      const {json} = Response.prototype;
+      Response.prototype.json = async function () {
+        const list = await json.call(this);
+        for (const title of list.titles) title.recording = this.url.includes('skip=');
+        return list;
+      };
+      document.getElementById('search').oninput();""")
+    page.press(f"{FILM} .live", "playing")
+    assert place - 1 <= wait_until(page.frame) < 2000 and "is over" in page.text("#problem")[0]
 
 
 def test_a_double_click_adds_or_removes_one_bookmark(playing):
@@ -309,8 +349,11 @@ def test_over_plain_http_from_another_host_the_browsers_own_player_plays(cluster
     wait_until(lambda: run("return plain.currentTime > 1"))
     page.driver.execute_async_script("plain.addEventListener('pause', arguments[0]); plain.pause()")
     page.driver.refresh()
-    wait_until(lambda: run("return plain.readyState > 0"))
-    assert run("return plain.paused && !plain.autoplay")
+    button = page.one("#go-on")
+    assert run("return plain.paused && !plain.src")
+    assert not run("return performance.getEntries().some(({name}) => name.includes('/hls/'))")
+    button.click()
+    wait_until(lambda: run("return !plain.paused && plain.currentTime > 1"))
 
 
 def test_the_console_asks_for_its_password_follows_the_crowd_and_fits_a_phone(

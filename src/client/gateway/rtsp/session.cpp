@@ -106,6 +106,7 @@ void Session::pause() {
 
 void Session::call_off_play() {
   if (!std::exchange(wanted_, std::nullopt)) return;
+  flowing_ = false;  // the box pauses at the target of a jump, so the next PLAY starts afresh
   pause();
   player_.answer(
       Response::refusal(kUnavailable, "it was still waiting its turn at the next control"));

@@ -53,13 +53,18 @@ async function watchLive(listed) {
   if (!title.recording) showProblem('The programme is over, so it plays from where you left off.');
 }
 
-// The film's protection decides which player can show it.
-async function followProtection(entry) {
+// The film's protection decides which player can show it. A programme at rest has no box to tell its new length.
+async function followCatalog(entry) {
   const reloaded = player;
   const title = await refresh(entry.title).catch(() => null); // the player says what is wrong
-  if (player !== reloaded || !title || title.protected === entry.title.protected) return;
-  history.replaceState({ title, frame: null, rest: entry.rest && { state: 'paused', frame: null } }, '');
-  showPage();
+  if (player !== reloaded || !title) return;
+  if (title.protected !== entry.title.protected) {
+    history.replaceState({ title, frame: null, rest: entry.rest && { state: 'paused', frame: null } }, '');
+    showPage();
+  } else if (history.state.rest && title.id === entry.title.id && title.frames !== entry.title.frames) {
+    remember({ title });
+    showPage(history.state.pass);
+  }
 }
 
 // A title with no picture of its own gets a color.
@@ -163,4 +168,4 @@ for (const way of document.querySelectorAll('#back, a[href="/"]')) {
 signInBy(byId('sign-in'), 'token', browse);
 window.onpopstate = () => showPage();
 showPage(history.state?.pass);
-if (player) followProtection(history.state);
+if (player) followCatalog(history.state);

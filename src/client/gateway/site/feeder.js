@@ -13,7 +13,9 @@ export async function fetchBytes(url, options) {
   for (; ; await sleep(RETRY_MS)) {
     options.signal.throwIfAborted();
     const answer = await fetch(url, options).catch(() => null);
-    if (answer && !answer.ok && answer.status < 500) throw new Error(await answer.text());
+    if (answer && !answer.ok && answer.status < 500) {
+      throw Object.assign(new Error(await answer.text()), { refused: answer.status === 403 });
+    }
     const bytes = answer?.ok && await answer.arrayBuffer().catch(() => null);
     if (bytes) return bytes;
   }

@@ -26,7 +26,11 @@ export class Household {
       const absence = (Date.now() - viewing.activeDate) / 1000;
       const isOwn = ({ film }) => film === this.title.film;
       const listed = films.find(isOwn);
-      if (listed?.age_s < absence - OWN_SAVE_LAG_S || await this.hasMoved(viewing, listed)) {
+      // A control of this page's may have been saved late, by a gateway that was only held up.
+      const beyondTarget = listed?.position_s - viewing.target * this.title.length_s / this.title.frames;
+      const isOwnControl = viewing.target !== null && viewing.target !== viewing.frame &&
+        beyondTarget > -1 && beyondTarget < OWN_SAVE_LAG_S;
+      if (!isOwnControl && (listed?.age_s < absence - OWN_SAVE_LAG_S || await this.hasMoved(viewing, listed))) {
         return 'this film went on at another screen';
       }
       const ages = [...others, ...films.filter((film) => !isOwn(film)).map((film) => film.age_s)];

@@ -14,6 +14,7 @@ export class PlainPlayer {
 
   constructor(token, { title, frame, rest }) {
     this.title = title;
+    this.stoppedAt = 0;
     this.video = byId('plain');
     this.url = `/hls/${encodeURIComponent(title.name)}/${this.entrance}?token=${encodeURIComponent(token)}`;
     if (!this.canPlay()) {
@@ -22,10 +23,22 @@ export class PlainPlayer {
     }
     this.video.onplaying = () => showProblem('');
     this.video.onerror = () => this.explain();
-    this.video.autoplay = !rest;
+    this.video.autoplay = true;
     this.video.onplay = this.video.onpause = () => remember({ rest: this.video.paused });
     this.video.onloadedmetadata = () => this.offerSubtitles(title);
-    this.open(frame === null ? '' : `&start=${frame > 0 ? 'live' : 0}`);
+    const query = frame === null ? '' : `&start=${frame > 0 ? 'live' : 0}`;
+    if (rest) this.awaitViewer(query);
+    else this.open(query);
+  }
+
+  // A new viewing could displace another screen, so a paused film asks for none.
+  awaitViewer(query) {
+    this.button = html('button', { id: 'go-on', class: 'primary' }, 'Play');
+    this.button.onclick = () => {
+      this.button.remove();
+      this.open(query);
+    };
+    this.video.after(this.button);
   }
 
   // A video element does not say why it was refused, nor always heed where a playlist starts.
@@ -67,16 +80,29 @@ export class PlainPlayer {
       })));
   }
 
-  async explain() {
+  // After an outage the same viewing goes on. Any other error would only come again.
+  async explain(wasCutOff = false) {
     const answer = await fetch(`${this.folder}0.m3u8`).catch(() => null);
     const cause = answer && !answer.ok ? await answer.text() : 'The film has stopped: the connection was lost';
-    if (!this.closed) showProblem(`${cause}. Reload to go on.`);
+    if (this.closed) return;
+    const { currentTime: time } = this.video;
+    if (!answer || answer.status === 503) {
+      showProblem(`${cause}. Reconnecting.`);
+      this.retry = setTimeout(() => this.explain(true), RETRY_MS);
+    } else if (answer.ok && (wasCutOff || time > this.stoppedAt)) {
+      this.stoppedAt = time;
+      this.video.autoplay = !history.state?.rest;
+      this.video.src = `${this.folder}index.m3u8?again=1&start=${time.toFixed(3)}#t=${time}`;
+    } else {
+      showProblem(answer.ok ? `${cause}. Reload to go on.` : cause);
+    }
   }
 
   close() {
     this.closed = true;
     this.video.onerror = this.video.onplay = this.video.onpause = null;
     clearTimeout(this.retry);
+    this.button?.remove();
     this.reporter?.leave();
     this.video.replaceChildren();
     this.video.removeAttribute('src');

@@ -56,7 +56,7 @@ export class Player {
     this.wireLanguages();
     addEventListener('pagehide', () => keepStill(byId('picture'), this.nameOfPicture), { signal: this.closed.signal });
     if (rest) {
-      this.viewing.restAt(rest);
+      this.viewing.restAt({ state: 'paused', frame: null, ...rest }); // a plain player notes no more than `true`
       showStill(byId('picture'), this.nameOfPicture, () => this.viewing.idle && !this.closed.signal.aborted);
     } else {
       this.viewing.open(frame);
@@ -108,6 +108,7 @@ export class Player {
     const apply = () => {
       speaker.volume.gain.value = this.muted ? 0 : byId('volume').value ** 2;
       byId('mute').textContent = this.muted || speaker.blocked ? 'Unmute' : 'Mute';
+      byId('silent').hidden = this.muted || !speaker.blocked;
     };
     byId('player').onclick = () => speaker.unblock();
     byId('volume').oninput = speaker.context.onstatechange = apply;
@@ -142,7 +143,8 @@ export class Player {
 
   showNotice({ event, text, frame }) {
     const notices = byId('notices');
-    notices.prepend(html('li', { class: event }, text));
+    const finished = event === 'saved' && frame === 0 && this.viewing.label === 'The end';
+    notices.prepend(html('li', { class: event }, finished ? 'Finished' : text));
     if (notices.children.length > MAX_NOTICES) notices.lastChild.remove();
 
     if (event === 'bookmarked') this.bookmarks.add(frame);

@@ -28,7 +28,7 @@ export class ProtectedPlayer extends PlainPlayer {
   fail(error) {
     if (this.stopping.signal.aborted) return;
     this.stopping.abort();
-    showProblem(`${error.message}. Reload to go on.`);
+    showProblem(error.refused ? error.message : `${error.message}. Reload to go on.`);
   }
 
   explain() {

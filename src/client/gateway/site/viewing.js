@@ -32,7 +32,7 @@ export class Viewing {
     if (this.state !== 'opening') this.activeDate = Date.now();
     else if (frame !== this.target) this.dropBookmarks();
     this.hangUp();
-    Object.assign(this, { target: frame, next, resuming: resume, frozen: true, unsure: false });
+    Object.assign(this, { target: frame, next, resuming: resume, frozen: true, unsure: false, gaveWay: false });
     const { token, title, pass } = this;
     const { name, film } = title;
     this.link = new Link({ token, title: name, film, pass, frame: resume ? null : frame, reconnect: !this.pressed }, {
@@ -48,14 +48,14 @@ export class Viewing {
   get rest() {
     const { state, asked } = this;
     const frame = state === 'opening' ? this.target : asked?.target ?? this.frame;
-    if (state === 'closed') return { state, frame };
+    if (state === 'closed') return { state, frame, label: this.label };
     const paused = this.next === 'pause' || this.idle || (state === 'paused' && !asked && !this.interrupted);
     return paused ? { state: 'paused', frame } : null;
   }
 
-  restAt({ state, frame }) {
+  restAt({ state, frame, label = 'Stopped' }) {
     this.frame = frame;
-    this.enter(state, state === 'paused' ? 'Paused' : 'Stopped: press Play to watch');
+    this.enter(state, state === 'paused' ? 'Paused' : label);
   }
 
   // A new session could displace another screen and undo its place, so a paused film asks for none.
@@ -85,6 +85,7 @@ export class Viewing {
   }
 
   giveWay(news) {
+    this.gaveWay = true;
     this.failures = 0;
     if (this.edits.splice(0).length) this.notSaved('Not saved: the connection was lost');
     this.enter('paused', `Paused: ${news}`);
@@ -168,7 +169,10 @@ export class Viewing {
 
   // For a line that changes the bookmarks. That must not take the film back from another screen.
   save(line) {
-    if (this.idle) {
+    if (this.idle && this.state === 'paused' && !this.gaveWay && this.frame !== null) {
+      this.pressed = false; // so the cluster refuses it if another screen has taken over
+      this.open(this.frame, 'pause');
+    } else if (this.idle) {
       this.notSaved('Not saved: press Play first, since the film is no longer open here');
       return;
     }
@@ -223,6 +227,7 @@ export class Viewing {
     this.frame = this.seen = frame;
     this.shownAt = performance.now();
     this.noteActivity();
+    if (this.state === 'closed') remember({ rest: this.rest }); // the last frames come after the close
     if (!this.link) return;
     this.link.frame = frame;
     if (!this.asked) this.pressed = false;

@@ -12,6 +12,7 @@
 #include "client/gateway/hls/cmaf.h"
 #include "client/gateway/hls/sessions.h"
 #include "client/settop/remote.h"
+#include "protocol/auth/grant.h"
 
 namespace kvod::gateway::web {
 namespace {
