@@ -51,7 +51,7 @@ void PlayerSession::suspend() {
 
 void PlayerSession::key_pressed() {
   sitting_.may_only_refill = false;
-  deck_.call(Signal::kKeyPressed);
+  if (sitting_.cut_off_for < kLongOutage) deck_.call(Signal::kKeyPressed);
 }
 
 void PlayerSession::sought(Time now) {
@@ -151,6 +151,11 @@ void PlayerSession::fetches() {
 
 void PlayerSession::went_without_film(Duration length) {
   if (length >= kLongOutage) deck_.call(Signal::kLeftAlone);
+}
+
+void PlayerSession::was_cut_off(Duration length) {
+  sitting_.cut_off_for = length;
+  went_without_film(length);
 }
 
 void PlayerSession::spoke(Time now) {

@@ -59,6 +59,8 @@ class PlayerSession final : public settop::Screen {
   void takes_film();  // which a player that has come back by itself may do in a pause
   void fetches();     // the same, by a player that would do so in any pause
   void went_without_film(Duration length);
+  // How long the player has just been out of touch, or 0. A key that comes then may be that old.
+  void was_cut_off(Duration length);
   // For a player that speaks every second while it is awake. Call it before heeding what it said.
   void spoke(Time now);
 
@@ -97,6 +99,7 @@ class PlayerSession final : public settop::Screen {
     Time reached_at;                  // at the earliest
     std::array<Time, 2> heard_at;     // the last two reports, the earlier first
     std::optional<Time> spoke_at;
+    Duration cut_off_for{};
     Lull lull = Lull::kNone;
     Seconds watched = 0;
     std::uint32_t stalls = 0;

@@ -413,5 +413,15 @@ TEST_F(HlsViewing, ADisplacedSessionMakesWayThoughItsPlayerKeepsAsking) {
   EXPECT_FALSE(stays);
 }
 
+TEST_F(HlsViewing, AKeyThatComesOutOfALongOutageProvesNoViewer) {
+  get({});
+  session.was_cut_off(12s);
+  session.key_pressed();
+  EXPECT_FALSE(attended);
+  session.was_cut_off(0s);
+  session.key_pressed();
+  EXPECT_TRUE(attended);
+}
+
 }  // namespace
 }  // namespace kvod::gateway::hls::viewing_test

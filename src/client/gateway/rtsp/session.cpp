@@ -24,6 +24,8 @@ constexpr Duration kCheckEveryInAScan = 30ms;  // which keeps the clock referenc
 constexpr Duration kReportEvery = 5s;
 // A host is asked after every second, so this allows for two answers that are lost.
 constexpr Duration kMostUnacknowledged = 4s;
+// Each direction of a line that was cut comes back at its own next repeat.
+constexpr Duration kTimeToHeal = 3s;
 constexpr Seconds kLongestSkip = 65;  // players' keys go up to a minute
 // Receipts come late, so a player that is this near when the film ends has had it all.
 constexpr Seconds kLatestReceipt = 15;
@@ -47,7 +49,8 @@ Session::Session(Order order, Carrier carrier, Player& player, const Services& s
       services_(services),
       tuner_(services.rack),
       session_(order_.film, tuner_, *this),
-      rtp_(std::random_device()()) {}
+      rtp_(std::random_device()()),
+      outage_{.looked_at = io::Loop::now()} {}
 
 void Session::attach() {
   tuner_.plug({.token = order_.token,
@@ -383,8 +386,19 @@ void Session::read_receipts() {
   }
 }
 
+// The player is out of touch while its film is held, and while this gateway does not run.
+void Session::follow_outage(Time now) {
+  const Duration length = now - held_since_.value_or(outage_.looked_at);
+  outage_.looked_at = now;
+  if (length >= outage_.length || now > outage_.lasted_until + kTimeToHeal) {
+    outage_ = {length, now, now};
+  }
+  session_.was_cut_off(outage_.length);
+}
+
 // The film waits for a player that is too far behind or has gone, until it has had all of it.
 void Session::follow_receipts() {
+  follow_outage(io::Loop::now());
   if (!session_.is_open()) return;
   // Until a new session's film flows, the receipts are of the last one's.
   if (const auto frame = receipts_.reached(); frame && flowing_) {
@@ -397,7 +411,7 @@ void Session::follow_receipts() {
     held_since_ = held_since_.value_or(io::Loop::now() - behind);
     tuner_.run([](Time now, settop::SetTop& set_top) { set_top.hold(now); });
   } else if (behind == Duration::zero() && held_since_) {
-    session_.went_without_film(io::Loop::now() - *std::exchange(held_since_, std::nullopt));
+    held_since_.reset();
     tuner_.run([](Time now, settop::SetTop& set_top) { set_top.release(now); });
   }
 }

@@ -71,6 +71,12 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     Time due;
   };
 
+  struct Outage {
+    Duration length{};  // of the last
+    Time lasted_until;
+    Time looked_at;
+  };
+
   Seconds follow_seek(Seconds to);
   FrameIndex key_frame_before(FrameIndex frame) const;
   void request();
@@ -92,6 +98,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   void keep_time();
   void keep_checking();
   void read_receipts();
+  void follow_outage(Time now);
   void follow_receipts();
 
   Order order_;
@@ -103,6 +110,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   PlayerSession session_;
   RtpStream rtp_;
   Receipts receipts_;
+  Outage outage_;
   std::optional<playout::Playout> playout_;
   Time next_report_;
   std::optional<Wanted> wanted_;
