@@ -75,6 +75,7 @@ void Slot::tell(const settop::Notice& notice) {
   settop::Notice told = notice;
   if (replaced && told.close_reason == box::CloseReason::kDisplaced) {
     told.text = "Stopped: displaced by a newer player with the same token";
+    told.is_replaced = true;
   }
   if (options.takes_no_newcomer && told.refusal == box::Refusal::kNoRoom) {
     bay.count(Incident::kRefused);

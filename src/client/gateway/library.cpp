@@ -66,12 +66,6 @@ void Library::replace(const Directory& directory) {
   for (const Entry& entry : entries->by_name) ranked.emplace(rank_of(entry.title), &entry);
   for (const auto& [rank, entry] : ranked) entries->as_listed.push_back(entry);
   auto titles = directory.titles();
-  for (auto& [id, title] : titles) {
-    for (Variant& variant : title.variants) {
-      const Title* asset = directory.find(variant.id);
-      variant.is_lost = asset == nullptr || directory.is_a_lost_variant(*asset);
-    }
-  }
   const std::scoped_lock lock(mutex_);
   entries_ = std::move(entries);
   const Time now = std::chrono::steady_clock::now();
@@ -149,19 +143,28 @@ std::optional<Title> Library::find_retired(std::string_view name) const {
   return last != nullptr ? std::optional(*last) : std::nullopt;
 }
 
+void Library::note_losses(const Directory& directory) {
+  std::set<TitleId> lost;
+  for (const auto& [id, asset] : directory.titles()) {
+    if (directory.is_a_lost_variant(asset)) lost.insert(id);
+  }
+  const std::scoped_lock lock(mutex_);
+  lost_.swap(lost);
+}
+
 bool Library::has_lost(TitleId edition, std::size_t variant) const {
   const std::scoped_lock lock(mutex_);
   const auto found = titles_.find(edition);
   return found != titles_.end() && variant < found->second.variants.size() &&
-         found->second.variants[variant].is_lost;
+         lost_.contains(found->second.variants[variant].id);
 }
 
 Title Library::complete(Title title) const {
   if (const std::optional<Title> listed = find(title.edition_id())) {
     if (listed->protection) title.protection = listed->protection;
     for (Variant& variant : title.variants) {
-      const Variant* known = listed->find_variant(variant.id);
-      variant.is_lost = known != nullptr && known->is_lost && variant.id != title.id;
+      const std::scoped_lock lock(mutex_);
+      variant.is_lost = lost_.contains(variant.id) && variant.id != title.id;
     }
     title.subtitles = listed->subtitles;
     title.captions = listed->captions;

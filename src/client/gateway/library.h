@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/core/directory.h"
@@ -26,6 +27,7 @@ class Library {
 
   void replace(const Directory& directory);
   void replace(const store::StopList& stop_list);
+  void note_losses(const Directory& directory);  // which the servers tell, with no title changing
   bool blocks(SubscriberId subscriber) const;
   // Why an access node would refuse a newcomer that title, if the gateway is in touch with the
   // store. An old copy must not refuse one whom a node would admit. With no date, the licence
@@ -69,6 +71,7 @@ class Library {
   std::shared_ptr<const Entries> entries_;
   std::vector<SubscriberId> blocked_;  // in order
   std::unordered_map<TitleId, Title> titles_;
+  std::set<TitleId> lost_;  // variants
   std::multimap<TitleId, EarlierProtection> earlier_;
 };
 

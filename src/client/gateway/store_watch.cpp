@@ -15,6 +15,7 @@ struct StoreWatch::Followers {
         catalog(config, directory, watch.post_,
                 [this, &watch](Time, const std::vector<TitleId>& titles) {
                   watch.rack_.note_access_nodes(directory);
+                  watch.library_.note_losses(directory);
                   if (!std::exchange(has_listed, true) || !titles.empty()) {
                     watch.library_.replace(directory);
                   }

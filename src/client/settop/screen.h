@@ -47,6 +47,7 @@ struct Notice {
   bool automatic = false;                // of an effect: the viewer pressed nothing
   std::vector<box::ScreenPlace> others;  // on admission after a resume
   std::optional<Live> live;              // of a live edition: on admission, and when it is resized
+  bool is_replaced = false;  // with kClosed: by a newer player of its screen, at the same gateway
 
   bool may_pass() const;  // of a refusal: the same request may succeed later
   std::string to_json() const;

@@ -152,7 +152,8 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
   } else if (notice.kind == kClosed) {
     // What displaced this session may be the same viewing's, at another gateway.
     const bool may_go_on =
-        !notice.close_reason || notice.close_reason == box::CloseReason::kDisplaced;
+        !notice.close_reason ||
+        (notice.close_reason == box::CloseReason::kDisplaced && !notice.is_replaced);
     if (may_go_on) makes_way_at_ = now + kTimeToSave;
     refuse_all(last_word_.emplace(Answer{.outcome = outcome_of(notice.close_reason),
                                          .text = notice.text,
