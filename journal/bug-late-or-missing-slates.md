@@ -10,3 +10,7 @@
 | It held up the requests for whole variants | The box served the longest wait | A variant that brings nothing for 4 s gives way. That also covers servers that are only down | `OneThatBringsNoFilmHoldsUpNoOther` |
 
 **Cost.** An outage that ends just before the box gives a block up can now cost that segment, where the player used to stall and then get it.
+
+**Measured.** The slates of eight players came 1.8 to 2.2 s after they were due, on a busy machine. A run of lost blocks was not tried again.
+
+**A wrong guess.** The library first looked for losses when a title changed. Servers tell of them with no title changing, so it never saw one.

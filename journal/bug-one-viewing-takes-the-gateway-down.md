@@ -14,3 +14,4 @@ Catching around the whole loop was rejected: it could not say whose exception it
 **Cost.** A viewing that fails makes no last save, so it loses up to one interval of its place.
 
 **Tests.** `AnExceptionOnEitherSideOfAViewingEndsOnlyThatOne`, `Fuse.GivesABoxThatHasThrownNothingMore`.
+`test_memory_is_flat_over_thousands_of_viewings` ends 2,100 viewings in ten ways: the gateway had 20.0, 21.2 and 21.2 MB after its three rounds. None of this has run under ThreadSanitizer.
