@@ -260,7 +260,8 @@ export class Viewing {
     if (pass || event === 'closed') remember({ pass });
     if (event === 'admitted' && notice.title && notice.title.id !== this.title.id) {
       const later = notice.title.place_shift - (this.title.place_shift ?? 0);
-      this.view.showNewMaster(notice.title, this.target === null ? null : Math.max(0, this.target + later));
+      const keepsPlace = this.target !== null && notice.title.film === this.title.film;
+      this.view.showNewMaster(notice.title, keepsPlace ? Math.max(0, this.target + later) : null);
     } else if (event === 'admitted') {
       this.view.showStoredBookmarks(this.resuming ? notice.bookmarks : null);
       this.household.screens = notice.screens;

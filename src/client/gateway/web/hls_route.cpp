@@ -146,14 +146,16 @@ asio::awaitable<hls::Answer> await_answer(const hls::Sessions::Order& order,
   constexpr Duration kAskAgainAfter = 250ms;
   constexpr Duration kLongestHandOver = 3s;
   asio::steady_timer nap(channel.get_executor());
-  for (Duration waited{};; waited += kAskAgainAfter) {
-    hls::Answer answer = co_await ask_once(order, request, channel, services);
-    if (!answer.next_session_decides || !request.in_folder || waited >= kLongestHandOver) {
-      co_return answer;
-    }
+  hls::Answer first = co_await ask_once(order, request, channel, services);
+  if (!first.next_session_decides || !request.in_folder) co_return first;
+  for (Duration waited{}; waited < kLongestHandOver; waited += kAskAgainAfter) {
     nap.expires_after(kAskAgainAfter);
     co_await nap.async_wait(asio::use_awaitable);
+    hls::Answer next = co_await ask_once(order, request, channel, services);
+    if (next.outcome != first.outcome) co_return next;
+    if (!next.next_session_decides) break;
   }
+  co_return first;
 }
 
 }  // namespace

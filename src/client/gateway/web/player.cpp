@@ -172,7 +172,12 @@ class Player final : public Outbox, public settop::Screen {
     const auto granted = goes_on ? auth::Grant::read(pass->grant) : std::nullopt;
     const std::optional<Title> listed =
         granted ? services_.library.find(granted->title) : services_.library.find(opening->title);
-    if (listed && !opening->film.is_null() && describe(*listed)["film"] != opening->film) {
+    // Once the page's own film is off view, its name means whatever has it now.
+    const auto is_its_own = [&](const Title& title) {
+      return describe(title)["film"] == opening->film;
+    };
+    if (listed && !opening->film.is_null() && !is_its_own(*listed) &&
+        services_.library.search("", 0, 0, is_its_own).total > 0) {
       return refuse("another film has this name now; choose yours from the list");
     }
     if (listed && listed->protection) return refuse(Protection::kOnlyEncrypted);
