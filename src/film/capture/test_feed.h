@@ -83,7 +83,16 @@ struct Coding {
   bool grainy = false;            // so that each picture takes several transport packets
 };
 
+// Plain pictures are coded as ingest codes them, under a cap. The rate only sets the feed's clock.
 inline av::Owned<AVCodecContext> open_encoder(int group, const Coding& coding) {
+  if (coding.codec == VideoCodec::kH264 && coding.b_frames == 0 && !coding.grainy &&
+      coding.captions_from == kPictures) {
+    const ingest::Recipe recipe{
+        .timeline = {{.frames_per_block = group}},
+        .format = {.width = kSide, .height = kSide, .matrix = AVCOL_SPC_SMPTE170M},
+        .encoding = {{300, 100}}};
+    return ingest::open_encoder(recipe, "veryfast", "threads=1:");
+  }
   av::Owned<AVCodecContext> encoder = ts::make_encoder(coding.codec);
   encoder->width = encoder->height = kSide;
   encoder->pix_fmt = AV_PIX_FMT_YUV420P;
