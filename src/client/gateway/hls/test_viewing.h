@@ -120,6 +120,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   Time dated;
   bool attended = true;
   int signs_of_play = 0;
+  int proofs_of_play = 0;  // a mere fetch is a sign, but no proof
   std::optional<PlayerReported> figures;
   std::optional<box::CloseReason> closed;
 
@@ -167,6 +168,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void obey(Signal signal) {
     if (signal == Signal::kDiscardFilm) has.clear();
     if (signal == Signal::kPlayerPlays || signal == Signal::kPlayerFetches) ++signs_of_play;
+    if (signal == Signal::kPlayerPlays) ++proofs_of_play;
     recalling |= signal == Signal::kRecall;
     attended = signal == Signal::kKeyPressed || (attended && signal != Signal::kLeftAlone);
   }

@@ -157,7 +157,7 @@ TEST_F(HlsViewing, APlayerThatComesBackInAPauseTakesNoScreen) {
   report(40, 80, 20, 0);
   EXPECT_EQ(signs_of_play, 0);
   report(80, 85, 20);
-  EXPECT_GT(signs_of_play, 0);
+  EXPECT_GT(proofs_of_play, 0);
 }
 
 TEST_F(HlsViewing, APlayerWithNoReportsThatComesBackTakesAScreenOnceItHasTakenMoreThanItHolds) {
@@ -165,6 +165,7 @@ TEST_F(HlsViewing, APlayerWithNoReportsThatComesBackTakesAScreenOnceItHasTakenMo
   EXPECT_EQ(signs_of_play, 0);
   EXPECT_EQ(fetch(122, 123), Outcome::kOk);
   EXPECT_EQ(signs_of_play, 1);
+  EXPECT_EQ(proofs_of_play, 1);
 }
 
 TEST_F(HlsViewing, ANewViewingTakesAScreenAtItsFirstSegment) {
