@@ -139,10 +139,15 @@ def test_a_reload_in_a_pause_stays_on_that_picture(playing):
     assert 0 < wait_until(lambda: playing.frame() - paused_at) < 10 * FPS
 
 
-def test_a_reload_does_not_begin_a_finished_film_again(playing):
+def test_the_page_says_that_a_film_was_saved_as_finished(playing):
     playing.seek(FRAMES - 5)
     playing.says("The end")
     wait_until(lambda: "Finished" in playing.text("#notices .saved"))
+
+
+def test_a_reload_does_not_begin_a_finished_film_again(playing):
+    playing.seek(FRAMES - 5)
+    playing.says("The end")
     playing.driver.refresh()
     time.sleep(1)
     assert playing.all("#player[data-state=closed]") and not playing.all("#notices .admitted")
