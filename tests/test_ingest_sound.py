@@ -332,6 +332,12 @@ def test_two_pairs_of_a_studio_whose_sides_share_no_sound_may_be_one_mix(bench, 
     assert "--sound" in bench.refusal(master(bench / "a.mxf", *in_order(order)))
 
 
+def test_pairs_of_a_studio_that_may_be_one_mix_are_tracks_once_each_is_chosen(bench):
+    film = master(bench / "a.mxf", *in_order("L+R Lt+Rt 0+0 0+0"))
+    made = bench.ingest(film, *(f"--sound={pair}" for pair in ("1,2", "3,4", "5,6", "7,8")))
+    assert heard(made) == [STEREO, [[1700], [1900]], [[], []], [[], []]]
+
+
 @pytest.mark.xfail(strict=True, reason="these samples are also those of 5.1 in the usual order")
 def test_the_cinemas_order_is_found_where_the_channels_share_no_sound(bench):
     assert heard(bench.ingest(master(bench / "a.mxf", *in_order("L C R LFE Ls Rs")))) == [SURROUND]
