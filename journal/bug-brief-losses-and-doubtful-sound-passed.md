@@ -7,7 +7,7 @@
 **Cause.** Losses under 0.5 s and 1% were left out of the gaps, so that they would not refuse the master. Only five or more channels had to prove that they were stereo.
 
 **Fix.** Brief losses still refuse nothing, but get the slate. "AD" counts in capitals, at the end of a name and after no year. Four channels of a studio's PCM must prove to be two stereo mixes, or else need `--sound`.
-That turned a test which wanted four unrelated tones taken as two tracks. Those are the very samples of L C R S, so it now has two true stereo mixes, and its old input must be refused.
+That last rule turned the case "L+R Lt+Rt 0+0 0+0" of `test_channels_with_no_labels_whose_sound_leaves_no_doubt`, which wanted four unrelated tones taken as two tracks. Those are the very samples of L C R S, so it now has two true stereo mixes, and its old input must be refused, but give the same tracks as before with `--sound` for each pair.
 
 Still open: where the front channels share no sound, L C R and L R C are the same samples, so no rule can tell them apart. To refuse both would turn away ordinary unlabelled 5.1.
 

@@ -22,7 +22,7 @@
 | **A new label in the derivation of certificates** | No old command, node or member gets a connection to the store, or to any node's administration or films |
 
 Links between nodes have a new version too. An old member could still be started on a new member's folder, so the identity there ends in words that make old releases refuse it, and that they print.
-`kvod status` compares each node's release with its own, a gateway's too. The old guard went, with its test, since no old node can enrol.
+`kvod status` compares each node's release with its own, a gateway's too. The old guard went, with its test `CatalogTest.OldTitlesStayWhileANodeOfTheirReleaseRuns`, since the new label lets no old node enrol.
 
 **What it leaves.** An old command says that the store does not answer, with a TLS error: its words cannot be changed. A store member does not tell its release, so `status` tells only one from before 5.0.0, as one that it cannot reach.
 

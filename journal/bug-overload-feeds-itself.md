@@ -28,6 +28,8 @@
 
 `Rationing.*`, `StrainedNode.KeepsTimeForACrowdToBreakUp`, `StrainMeter.AddsUp*`, `CpuMeter.Sheds*`, `Hub.ALateNodeBeginsOneStartAtATime`, `Hub.ABoxThatHasLostItsFilm*`, `FiniteCpus.ALoneNodeThatStaysSlow*`, `FiniteCpus.ASlowServerRefuses*` and `SaturatedServer.AllSettle*`.
 
+Keeping time at the door for a crowd's storm changed `StrainedNode.TakesNoNewcomerBeforeItIsLateUnlessItsViewersAreFew`, which wanted a newcomer admitted beside one crowd of 100 at 70% strain: its viewers are now 3 blocks apart, with the same limits.
+
 ## Run
 
 On 32 quiet cores. The first three rows were run before the last changes to shedding, and the small cases ran six at a time.
