@@ -4,10 +4,12 @@ Found by a model, as a tester of 4.0.0, on real processes. A node whose date was
 
 **Cause.** Until it has reached the store, a node goes by its own clock. That date named the record for good, and the record was already past `records_days`.
 
-**Fix.** The node notes each session that it dates by a guess, and holds its reports back. Once it knows the store's date, it corrects the reports and signs the grant afresh, so the box carries the right name to any peer.
+**Fix.** The node notes each session that it dates by a guess, and holds its reports back. If the store's date then shows that the record would not be kept, it corrects the reports and signs the grant afresh, so the box carries the right name to any peer.
 
-**Test.** `Outage.OfTheStoreAtAColdStartLetsNoWrongClockDateARecord`, with clocks an hour and 60 days out either way.
+**Test.** `Outage.OfTheStoreAtAColdStartLetsNoWrongClockLoseOrDoubleARecord`, with clocks an hour and 60 days out either way.
 
 **Not built.** Dating a record by the store's date less the session's age gives each report another name. Correcting every date in the span of the wrong clock would also rename sessions that truly began then, and bill them twice. Refusing viewers until the store is up breaks the promise of play without it.
 
-**What remains.** A session that moves to a peer before its first node has ever reached the store keeps the wrong date there.
+**My first cure billed twice.** It corrected every error over a minute. A model that tested it found two records for one viewing, with a clock 5 minutes out: a closing save goes round all nodes while the store is down, and a peer reports under the guessed name. I had thought only of a box that moves. A name that is too old to be kept can make no second bill, so only such a name is now corrected.
+
+**What remains.** A smaller error still misdates the record. To cure that, the store would have to merge the two names.

@@ -110,29 +110,33 @@ TEST_F(Outage, OfAPausedBoxKeepsTheExtensionOfItsGrant) {
   EXPECT_TRUE(plays(rebooted));
 }
 
-TEST_F(Outage, OfTheStoreAtAColdStartLetsNoWrongClockDateARecord) {
+TEST_F(Outage, OfTheStoreAtAColdStartLetsNoWrongClockLoseOrDoubleARecord) {
   now += 2000h;
+  const auto kept = [this] {
+    const store::Date date(floor<std::chrono::milliseconds>(now.time_since_epoch()));
+    return std::ranges::count_if(records(), [&](const store::SessionReport& record) {
+      return record.name.began >= store::days_before(date, access::Config().records_days);
+    });
+  };
   for (const Duration error : {-1440h, -1h, 1h, 1440h}) {
-    for (const Duration plays_on : {0s, 20s}) {
+    for (const bool quits_in_the_outage : {false, true}) {
       nodes[0].start_before_the_store(error);
       memory().available = false;
       run(3s);
-      const std::size_t before = records().size();
-      const Time opened = now;
+      const auto before = kept();
       Options its = options();
       its.token = token({}, 10'000h);
       Home& home = watch(its);
       run(5s);
+      EXPECT_TRUE(plays(home));
+      if (quits_in_the_outage) home.box.close(now);
+      run(3s);
       memory().available = true;
       nodes[0].reach_store(true);
-      run(plays_on);
-      EXPECT_TRUE(plays(home));
+      run(20s);
       home.box.close(now);
       run(10s);
-      ASSERT_EQ(records().size(), before + 1) << error / 1h << " h, " << plays_on / 1s << " s";
-      EXPECT_NEAR(to_seconds(records().back().name.began.time_since_epoch()), to_seconds(opened),
-                  1);
-      EXPECT_NEAR(billed(), seen_by(home), 1);
+      EXPECT_EQ(kept(), before + 1) << error / 1h << " h, " << quits_in_the_outage;
     }
   }
 }

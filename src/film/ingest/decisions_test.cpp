@@ -134,6 +134,17 @@ TEST_F(Decisions, UnprotectAnswersThePackageOfAFilmOfTheFourthRelease) {
   EXPECT_FALSE(ingest({"a", 1, dune(2, "Encryption")}).film.protection.value);
 }
 
+TEST_F(Decisions, TheSameKeysMayBeOfferedOtherwiseButNotChanged) {
+  Film film = ingest({"a", 1}, {.protect = Protect::kWithAnyKeys}).film;
+  ProtectionOrder order{Protect::kWithTheseKeys, film.protection.value.value()};
+  film.protection.value->licensor = Protection::Licensor::kGatewayToo;
+  const GuideEntry guide(std::nullopt, {}, "UTC");
+  apply_terms(guide, order, Occasion::kKnownMaster, film);
+  EXPECT_EQ(film.protection.value, order.protection);
+  order.protection = new_keys();
+  EXPECT_THROW(apply_terms(guide, order, Occasion::kKnownMaster, film), Error);
+}
+
 TEST_F(Decisions, ARepeatOfProtectDoesNotUndoUnprotect) {
   const Options protect{.replace = true, .protect = Protect::kWithAnyKeys};
   unprotect(ingest({"a", 1}, protect).film.key);

@@ -59,7 +59,12 @@ void answer_calls_for_protection(const GuideEntry& guide, const ProtectionOrder&
 
   if (const std::optional<Protection>& present = film.protection.value) {
     if (order.kind == kWithTheseKeys && *present != order.protection) {
-      throw Error(R"("{}" has other keys: `kvod titles protect` changes them)", film.name.value);
+      const auto itself = [](const ContentKey& key) { return std::pair(key.id, key.secret); };
+      if (!std::ranges::equal(present->keys, order.protection.keys, {}, itself, itself)) {
+        throw Error(R"("{}" has other keys: `kvod titles protect` changes them)", film.name.value);
+      }
+      film.protection.set(order.protection);
+      notes.emplace_back("its keys are the same, and are now offered as the CPIX file says");
     }
     if (order.kind == kClear) notes.emplace_back("it stays protected: see `kvod titles unprotect`");
     if (order.kind == kWithAnyKeys && present->scheme != order.protection.scheme) {

@@ -57,7 +57,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         sender_(plant_of(config), directory, network, supply_, *this, counters_, config.lanes,
                 &boxes_.doorways()),
         policy_(limits_of(config, directory), sender_, *this),
-        reporter_(config.id, directory, store, boxes_, counters_),
+        reporter_(config, directory, store, boxes_, counters_),
         desk_(config, directory, store, reporter_, registry_, boxes_, counters_),
         sessions_(config, directory, boxes_, reporter_, store, registry_, policy_, sender_,
                   counters_),

@@ -43,6 +43,7 @@ struct Config {
   Findings findings;  // of an earlier process
   flash::Config flash;
   std::vector<ServiceGroup> service_groups;  // of its hub
+  double records_days = 35;                  // as the store keeps them
   wire::Lanes* lanes = nullptr;              // without any, its own thread sends the film
 };
 

@@ -5,8 +5,7 @@
 namespace kvod::access {
 namespace {
 
-// A peer that has adopted the session keeps the old name, so a nearly right one is left alone.
-constexpr std::chrono::minutes kHarmlessError{1};
+constexpr std::chrono::minutes kLongestOpening{1};
 // By then every box has its corrected grant, and the store has every report.
 constexpr std::chrono::hours kKeptFor{12};
 
@@ -14,7 +13,7 @@ constexpr std::chrono::hours kKeptFor{12};
 
 void GuessedDates::add(Time now, const store::SessionName& name, store::Date guess) {
   // An older date was not read off this node's clock.
-  if (std::chrono::abs(guess - name.began) >= kHarmlessError) return;
+  if (std::chrono::abs(guess - name.began) >= kLongestOpening) return;
   guesses_[name] = {now, guess};
   checked_at_ = kNever;
 }
@@ -27,7 +26,8 @@ void GuessedDates::check(Time now, store::Date agreed) {
   checked_at_ = now;
   for (auto& [name, guess] : guesses_) {
     const auto error = agreed - guess.date - floor<store::Date::duration>(now - guess.at);
-    guess.error = std::chrono::abs(error) < kHarmlessError ? store::Date::duration() : error;
+    const bool is_kept = name.began >= store::days_before(agreed, records_days_);
+    guess.error = is_kept || error < kLongestOpening ? store::Date::duration() : error;
   }
 }
 

@@ -14,9 +14,14 @@ namespace kvod::access {
 // No session waits for any of this.
 class Reporter {
  public:
-  Reporter(AccessId node, const Directory& directory, store::SessionStore& store,
+  Reporter(const Config& config, const Directory& directory, store::SessionStore& store,
            const Boxes& boxes, transport::Counters& counters)
-      : node_(node), directory_(directory), store_(store), boxes_(boxes), counters_(counters) {}
+      : node_(config.id),
+        directory_(directory),
+        store_(store),
+        boxes_(boxes),
+        counters_(counters),
+        guessed_(config.records_days) {}
 
   // What is known of a session before any of its figures. The grant names it, or a box could leave
   // a record with each message.

@@ -56,7 +56,7 @@ class Reporting : public testing::Test, wire::Network {
   transport::Counters counters_;
   Boxes boxes_{Config{}, client_, *this, counters_};
   Directory directory_;
-  Reporter reporter_{AccessId{0}, directory_, client_, boxes_, counters_};
+  Reporter reporter_{Config{}, directory_, client_, boxes_, counters_};
 };
 
 TEST_F(Reporting, ANewSessionDoesNotWaitBehindTheGuestsOfAFailedPeer) {
