@@ -6,6 +6,7 @@ Found by models that tested 4.0.0 on real processes.
 |---|---|---|---|
 | Boxes opened a large film with their small one still open. All were let in. A service group of 30 streams leased up to 52, and a full hub spent its room for a failure | Any opening by a screen that had a session counted as its reboot | A session is taken over only for the same film. For another, the old room is freed and the screen is a newcomer | `ChangeOfFilm.*` |
 | While a full hub's boxes had no power, one app switched between variants, and newcomers got the boxes' room | Any admitted arrival ended the oldest absence, whoever's it was | An absence belongs to a screen. Hubs and service groups keep theirs in one class, `Absences` | `Hub.OnlyTheAbsentScreenEndsItsAbsence` |
+| By reading: a viewer who began on a small rendition could step up unjudged | Room was kept only after a step down | A session leases room for the best rendition that its line carries, so fewer such viewers fit | `Renditions.ViewersWhoBeginLowAreAdmittedWithTheRoomToStepUp` |
 
 Comparing titles at the takeover is not enough. A box that goes from one film to another leaves the first one's grant open, and that would vouch for its way back.
 So a node remembers for 10 s that a screen has come straight from another film, and lets no stored grant speak for it meanwhile.

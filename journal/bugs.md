@@ -193,9 +193,12 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [Nodes destroyed files called `catalog` and `label`](bug-nodes-erase-other-peoples-files.md)
 - [Access nodes that were short of processor time collapsed together](bug-nodes-short-of-time-collapse-together.md)
 - [A program that was missed in an upgrade harmed the new store](bug-old-programs-harm-a-new-store.md)
+- [Play did not end a line's rest](bug-play-did-not-end-a-rest.md)
 - [A change of film skipped admission, and a switch gave away the room of silent boxes](bug-room-was-not-held-for-one-viewing.md)
 - [After a restore, one pin erased all other pins and counts](bug-restore-loses-pins-and-counts.md)
 - [A server with many assets could not enrol](bug-server-with-many-assets-cannot-enrol.md)
+- [A service group was overfilled when it lost multicast, and was slow to start many boxes](bug-service-groups-overfilled-and-slow-to-start.md)
+- [Tapping skip on a slow line lost film, and large titles stalled after a jump](bug-starts-were-timed-for-one-stream.md)
 - [A noisy progressive film was taken for interlaced](heeding-a-master.md#fields)
 - [`--screen 010` meant screen 8](bug-numbers-are-misread.md)
 - [Sessions that a change of the billing key ended were told nothing](bug-old-billing-tokens-end-with-no-word.md)

@@ -122,6 +122,7 @@ class Playback {
   std::uint32_t demand(Time now);
   bool grant(Time now, std::uint32_t number);  // true if that is news
   bool withholds(Time now) const;
+  void end_rest(Time now);
   FrameIndex origin() const;
   void follow_playout(Time now);
   bool viewer_may_have_left(Time now) const;

@@ -26,7 +26,7 @@ void Playback::play(Time now) {
   const auto* newest = waiting_.newest();
   const bool plays_anyway =
       newest != nullptr ? newest->command.kind != CommandKind::kScan : state() == State::kPlaying;
-  if (plays_anyway) return;
+  if (plays_anyway) return end_rest(now);
   if (const std::optional<FrameIndex> target = waiting_.target()) return jump(now, *target);
   // Calling off a scan that has not begun leaves the picture as it is, so it need not wait.
   if (playout_.phase() == Phase::kPlaying) return obey(now, CommandKind::kPlay);
@@ -288,13 +288,16 @@ bool Playback::can_start(Time now) const {
                         {.slow = node.slow(), .overtaken = granted != waiting_.asked()});
 }
 
+void Playback::end_rest(Time now) {
+  if (!breaker_.resting()) return;
+  breaker_.end_rest();
+  current_number_ = demand(now);
+  if (!waiting_.empty()) start_over(now, waiting_.newest()->command);
+}
+
 // While the line rests the node is told of a pause, and to the viewer it is as any other outage.
 void Playback::mind_line(Time now) {
-  if (breaker_.resting() && now >= breaker_.rests_until()) {
-    breaker_.end_rest();
-    current_number_ = demand(now);
-    if (!waiting_.empty()) start_over(now, waiting_.newest()->command);
-  }
+  if (now >= breaker_.rests_until()) end_rest(now);
   const Reception& reception = roaming_->current().reception();
   const bool suffering = playout_.in_gap() || playout_.stalled() || waiting_.granted() != nullptr ||
                          (breaker_.on_trial() && intake_.lacking());

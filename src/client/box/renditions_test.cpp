@@ -114,6 +114,26 @@ TEST_F(Renditions, ViewersWhoStepDownKeepTheRoomToStepUp) {
   for (int app = 0; app < kApps; ++app) expect_every_frame(homes[app], kApart * app);
 }
 
+TEST_F(Renditions, ViewersWhoBeginLowAreAdmittedWithTheRoomToStepUp) {
+  add_node("small", 16);
+  const auto fill = [this](TitleId asset) {
+    run(5s);
+    std::vector<Home*> admitted;
+    while (admitted.size() < 30) {
+      Home& home = watch(options(3), 1500 * std::ssize(admitted));
+      run(3s);
+      if (!plays(home)) break;
+      EXPECT_EQ(home.box.title()->id, asset);
+      admitted.push_back(&home);
+    }
+    for (Home* home : admitted) home->box.close(now);
+    return admitted.size();
+  };
+  const std::size_t at_the_best = fill(kFilm);
+  publish({VideoCodec::kHevc});
+  EXPECT_LE(fill(kMiddle), at_the_best + 1);  // their repair is a little less
+}
+
 TEST_F(Renditions, TheGrantOfOneAssetReopensAnother) {
   Options its = options();
   its.line_kbps = 100;

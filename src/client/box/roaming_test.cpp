@@ -232,6 +232,21 @@ TEST_F(Field, AHopelessLineIsRestedUntilItIsMended) {
   EXPECT_EQ(counted, home.line_failures);
 }
 
+TEST_F(Field, PlayEndsALinesRest) {
+  Home& home = watch(options());
+  run(3s);
+  home.line_loss = [loss = loses(0.75)](Address from, ByteView datagram) {
+    return is_film(datagram) && loss(from, datagram);
+  };
+  for (const Time end = now + 120s; home.line_failures < 4; run(100ms)) ASSERT_LT(now, end);
+  home.line_loss = {};
+  run(4s);
+  const std::size_t shown = home.frames.size();
+  home.box.play(now);
+  run(3s);
+  EXPECT_GT(home.frames.size(), shown);
+}
+
 TEST_F(Field, ABoxThatHearsNoMulticastSaysSoAndStays) {
   Home& home = watch(options());
   home.line_loss = [](Address, ByteView datagram) {

@@ -87,6 +87,36 @@ TEST_F(ServiceGroups, ASharedStreamCountsOnce) {
   EXPECT_EQ(report.tally.sessions_refused, 0);
 }
 
+TEST_F(ServiceGroups, ACrowdThatLosesMulticastTakesOnlyTheRoomThatIsLeft) {
+  report = simulate(parse_scenario(R"(
+duration_s = 30
+cluster = { servers = 2, access_nodes = 2, server_streams = 300, access_streams = 400, service_groups = [60] }
+catalog = { titles = 1, length_s = 1500, bitrate_kbps = 200 }
+audience = [{ viewers = 100, service_group = 0, arrive_s = [0, 8], start = "together" }]
+fault = [{ at_s = 14, kind = "no-multicast", target = "access:0", from = "boxes" },
+         { at_s = 14, kind = "no-multicast", target = "access:1", from = "boxes" }]
+)",
+                                   {}),
+                    scratch.path());
+  EXPECT_GT(street_peak(), 50);
+  EXPECT_LE(street_peak(), 60);
+}
+
+TEST_F(ServiceGroups, NoSkipWaitsTwentySecondsWhenHalfOfANearlyFullOneSkips) {
+  report = simulate(parse_scenario(R"(
+duration_s = 75
+cluster = { servers = 3, access_nodes = 2, server_streams = 600, access_streams = 600, service_groups = [100] }
+catalog = { titles = 90, length_s = 5000, bitrate_kbps = 200 }
+network = { plant = { loss = 0 } }
+audience = [{ name = "a", viewers = 90, service_group = 0, arrive_s = [0, 20], titles = { zipf = 0 }, start = { at_s = [300, 4500] } }]
+event = [{ at_s = 35, over_s = 10, audience = "a", viewers = 46, control = { kind = "skip", by_s = [-120, -120] } }]
+)",
+                                   {}),
+                    scratch.path());
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+  EXPECT_LT(report.tally.control_ms.max, 20'000);
+}
+
 TEST_F(ServiceGroups, BlocksOfTheFullBitRateDoNotOverrunASmallOnesQueue) {
   play({"catalog.bitrate_kbps=6000", "audience.1.viewers=1", "duration_s=25"});
   EXPECT_EQ(report.tally.stall_ms.count, 0);

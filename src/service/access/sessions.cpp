@@ -176,6 +176,11 @@ Session& Sessions::open(Time now, const auth::Caller& caller, const wire::Want& 
   session.service_group = find_service_group(service_groups_, caller.address.ip);
   session.cadence = title.timeline.cadence();
   session.rate = title.rate;
+  // A switch is never refused, so room is held for the best rendition that the line carries.
+  for (const Variant& variant : title.variants) {
+    if (check_line(want, variant.rate, bitrate_kbps_)) continue;
+    session.headroom = std::max(session.headroom, variant.rate - title.rate);
+  }
   session.is_live = title.timeline.extent.live_since.has_value();
   session.grant = accept.grant;
   session.signed_grant = boxes_.signer().sign(session.grant, screen);

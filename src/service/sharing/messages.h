@@ -117,6 +117,8 @@ struct ServiceGroupShare {
   Rate claimed;    // what the node is about to take of the group's last room
   Rate turn;       // for a start that is more than the node's part of the spare
   std::uint32_t ticket = 0;  // that start's place among the nodes'; 0: there is none
+  Rate starting;
+  bool is_short = false;  // it has lately found no room for a viewer who was admitted
 
   bool operator==(const ServiceGroupShare&) const = default;
 };

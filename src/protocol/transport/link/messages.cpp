@@ -96,8 +96,9 @@ std::optional<sharing::ServiceGroupReport> report_of(const wire::link::ServiceGr
   sharing::ServiceGroupReport out{.node = AccessId{in.node()}};
   for (const auto peer : in.peers()) out.peers.push_back(AccessId{peer});
   for (const auto& share : in.shares()) {
-    const std::array amounts{share.leased(), share.booked(), share.in_crowds(), share.spread(),
-                             share.absent(), share.guests(), share.claimed(),   share.turn()};
+    const std::array amounts{share.leased(),  share.booked(), share.in_crowds(),
+                             share.spread(),  share.absent(), share.guests(),
+                             share.claimed(), share.turn(),   share.starting()};
     if (!std::ranges::all_of(amounts, is_amount)) return {};
     out.shares.push_back({.group = ServiceGroupId{share.group()},
                           .leased = from_streams(share.leased()),
@@ -108,7 +109,9 @@ std::optional<sharing::ServiceGroupReport> report_of(const wire::link::ServiceGr
                           .guests = from_streams(share.guests()),
                           .claimed = from_streams(share.claimed()),
                           .turn = from_streams(share.turn()),
-                          .ticket = share.ticket()});
+                          .ticket = share.ticket(),
+                          .starting = from_streams(share.starting()),
+                          .is_short = share.is_short()});
   }
   return out;
 }
@@ -182,6 +185,8 @@ struct Encoder {
       out.set_claimed(on_wire(share.claimed));
       out.set_turn(on_wire(share.turn));
       out.set_ticket(share.ticket);
+      out.set_starting(on_wire(share.starting));
+      out.set_is_short(share.is_short);
     }
   }
   void operator()(const sharing::Granted& in) const {

@@ -93,8 +93,12 @@ void Sender::lease_start(Time now, sharing::RiderId id, Rate rate, Time until) {
   if (client == nullptr) return;
   Rider& rider = rider_of(*client, id);
   rider.start = Start::of(hop_, now, rate, until);
-  // The groups that the box is about to join may take most of a slow line.
-  rider.start.is_slow |= rider.receiver.line().rate < sharing::kUsualLine;
+  // What is brisk for one stream is slow for a title of three. And the groups that the box is about
+  // to join may take most of a slow line.
+  const Rate title = rider.rides.empty() ? kOneStream : rider.rides.front()->course().rate;
+  const double size = std::max(1.0, to_streams(title));
+  rider.start.is_slow |=
+      rate < size * Start::kBrisk || rider.receiver.line().rate < size * sharing::kUsualLine;
   shares_.book(rider.lane, rate, until);
   lanes_.post(rider.lane,
               order::LeaseStart{id, rate, until, rider.receiver.losses.expected_loss()});

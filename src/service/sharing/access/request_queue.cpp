@@ -124,9 +124,9 @@ bool RequestQueue::must_yield(const Viewer& newcomer, Time now) {
   return newcomers_ > plant_.occupancy().pool || now < guests_settle_at_;
 }
 
-bool RequestQueue::is_first_in_group(const Viewer& viewer) const {
-  const auto first = first_for_group_.find(viewer.box.service_group);
-  return first == first_for_group_.end() || viewer.request->state == State::kAsking ||
+bool RequestQueue::is_first_in_group(const Viewer& viewer, const FirstByGroup& firsts) const {
+  const auto first = firsts.find(viewer.box.service_group);
+  return first == firsts.end() || viewer.request->state == State::kAsking ||
          key_of(viewer) <= first->second || !queue_.contains(first->second);
 }
 
@@ -140,11 +140,13 @@ bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time no
   const bool turned_away = denial && denial->priority <= Starter::priority_at_servers(viewer);
   const bool first =
       request.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_;
-  const Starter::Terms terms{.may_take = first,
-                             .may_order = !turned_away && request.asks < kMostAsks,
-                             .may_start = first || first_lacks_room_,
-                             .scale = scale_of(viewer, now),
-                             .is_first_in_group = is_first_in_group(viewer)};
+  const Starter::Terms terms{
+      .may_take = first,
+      .may_order = !turned_away && request.asks < kMostAsks,
+      .may_start = first || first_lacks_room_,
+      .scale = scale_of(viewer, now),
+      .is_first_in_group = is_first_in_group(viewer, first_for_group_),
+      .may_start_in_group = is_first_in_group(viewer, first_to_start_in_group_)};
   const bool barred = request.priority == Priority::kNewcomer &&
                       (is_barred(viewer, now) || must_yield(viewer, now));
   const Outcome outcome = barred ? Outcome::kNoServer : starter_.attempt(viewer, terms, now);
@@ -171,7 +173,8 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   request.state = State::kWaiting;
   request.asks = 0;
   request.lacks_server = outcome == Outcome::kNoServer;
-  const bool awaits_group = outcome == Outcome::kGroupFull || outcome == Outcome::kGroupBusy;
+  const bool awaits_group = outcome == Outcome::kGroupFull || outcome == Outcome::kGroupBusy ||
+                            outcome == Outcome::kNoStartInGroup;
   // The picture has stopped by now, and what the viewer has asked for may be easier to come by.
   if (viewer.deferred && now >= request.since + to_duration(kLead)) {
     request.command = std::exchange(viewer.deferred, std::nullopt)->command;
@@ -204,7 +207,11 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   }
   const Key key = key_of(viewer);
   if (awaits_group) {
-    if (is_first_in_group(viewer)) first_for_group_[viewer.box.service_group] = key;
+    const auto line_up = [&](FirstByGroup& firsts) {
+      if (is_first_in_group(viewer, firsts)) firsts[viewer.box.service_group] = key;
+    };
+    line_up(first_for_group_);
+    if (outcome == Outcome::kNoStartInGroup) line_up(first_to_start_in_group_);
   } else if (outcome != Outcome::kNoServer && key <= first_for_plant_.value_or(key)) {
     first_for_plant_ = key;
     first_lacks_room_ = outcome == Outcome::kNoRoom;

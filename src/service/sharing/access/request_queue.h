@@ -73,7 +73,8 @@ class RequestQueue {
   bool step(Round& round, Time now);
   // How many times its own needs must be free for the viewer's request.
   double scale_of(const Viewer& viewer, Time now) const;
-  bool is_first_in_group(const Viewer& viewer) const;
+  using FirstByGroup = absl::flat_hash_map<const ServiceGroup*, Key>;
+  bool is_first_in_group(const Viewer& viewer, const FirstByGroup& firsts) const;
   bool must_yield(const Viewer& newcomer, Time now);
   bool is_barred(const Viewer& newcomer, Time now) const;
   void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
@@ -90,7 +91,8 @@ class RequestQueue {
   Rate room_after_round_;
   std::optional<Key> first_for_plant_;
   bool first_lacks_room_ = false;  // and not just a start
-  absl::flat_hash_map<const ServiceGroup*, Key> first_for_group_;
+  FirstByGroup first_for_group_;
+  FirstByGroup first_to_start_in_group_;
   Key resume_from_{};
   Time retry_at_{};
   Time guests_settle_at_{};

@@ -64,8 +64,14 @@ Rate ServiceGroupAccount::unleased(const Share& own) const {
   return budget_ - headroom_of(budget_) / 2 - leased;
 }
 
-// Nodes divide it by the loads that they have reported, so that their parts add up. Until their
-// next reports they may lease their claims and half of the slack, which are therefore not spare.
+Rate ServiceGroupAccount::beside_starts(const Share& own) const {
+  Rate starting = own.starting;
+  for (const auto& [id, peer] : peers_) starting += peer.share.starting;
+  return starting < kNothing ? budget_ : unleased(own) - starting;
+}
+
+// Nodes divide it by the loads that they have reported, so that their parts add up. What they have
+// claimed is not spare.
 // Each can always catch up a little, even while boxes that are moving count twice.
 Rate ServiceGroupAccount::spare(const Share& own) const {
   const auto weight_of = [](const Share& share) { return share.booked + share.in_crowds; };
@@ -77,7 +83,10 @@ Rate ServiceGroupAccount::spare(const Share& own) const {
     turn = std::max(turn, peer.share.turn);
   }
   const Rate claimed = claim_.streams + claimed_before(kAfterAllNodes);
-  const Rate rationed = std::max(Rate{}, slack(own, Priority::kControl) - claimed) / 2;
+  // Where there is room, merges and viewers take some of it before the peers are told.
+  constexpr double kForUntoldLeases = 0.125;
+  const Rate room = slack(own, Priority::kControl) - claimed - headroom_of(budget_);
+  const Rate rationed = kForUntoldLeases * std::max(Rate{}, room);
   const Rate spare = unleased(own) - claimed - rationed - turn;
   return std::max(spare, headroom_of(budget_) / 4) * (own_weight / weights);
 }
@@ -113,11 +122,30 @@ auto ServiceGroupAccount::judge(const Share& before, const Share& after, Priorit
   const Rate needed = slack(before, priority) - left;
   if (needed < kNothing) return Verdict::kFits;
   if (left < Rate{}) return Verdict::kFull;
-  if (limits_.peers.empty()) return Verdict::kFits;
+  const bool waits = awaits_starts(before, after);
+  if (limits_.peers.empty()) return waits ? Verdict::kNotYet : Verdict::kFits;
   const Rate at_last_report = slack(told_, priority);
-  const Rate ration = HubAccount::part_among(limits_.peers.size()) *
-                      (at_last_report - claimed_before(kAfterAllNodes));
-  return at_last_report - left <= ration ? Verdict::kFits : judge_last_room(needed, left, now);
+  const Rate ration =
+      HubAccount::part_among(limits_.peers.size()) *
+      (std::min(at_last_report, beside_starts(told_)) - claimed_before(kAfterAllNodes));
+  if (at_last_report - left <= ration && !waits) return Verdict::kFits;
+  const Verdict verdict = judge_last_room(needed, left, now);
+  return waits ? Verdict::kNotYet : verdict;
+}
+
+bool ServiceGroupAccount::awaits_starts(const Share& before, const Share& after) const {
+  return after.leased > before.leased && beside_starts(after) < Rate{};
+}
+
+bool ServiceGroupAccount::has_room_to_scatter(const Share& own) const {
+  Rate in_crowds = own.in_crowds;
+  for (const auto& [id, peer] : peers_) in_crowds += peer.share.in_crowds;
+  return in_crowds <= slack(own, Priority::kControl);
+}
+
+bool ServiceGroupAccount::is_short(Time now) const {
+  return now < short_until_ ||
+         std::ranges::any_of(peers_, [](const auto& peer) { return peer.second.share.is_short; });
 }
 
 // If each node took one last request, a small group would overflow. So a node first tells its
@@ -146,6 +174,7 @@ std::optional<ServiceGroupShare> ServiceGroupAccount::take_report(Share own, Tim
   own.claimed = claim_.streams;
   own.turn = turn_.streams;
   own.ticket = turn_.ticket;
+  own.is_short = now < short_until_;
   const bool is_empty = own == Share{.group = own.group};
   told_.group = own.group;
   if (own == told_ && (is_empty || now < told_at_ + HubAccount::kTellEvery)) return std::nullopt;

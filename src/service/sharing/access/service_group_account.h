@@ -27,6 +27,13 @@ class ServiceGroupAccount {
   Rate spare(const Share& own) const;
   // Of a change to this node's share. One that takes nothing more always fits.
   Verdict judge(const Share& before, const Share& after, Priority priority, Time now);
+  // An admitted viewer has no film for lack of room, as when a crowd has lost its multicast.
+  void note_shortage(Time now) { short_until_ = now + HubAccount::kSilentAfter; }
+  // At any node. A box that moves may then have had no place where it was.
+  bool is_short(Time now) const;
+  bool has_room_to_scatter(const Share& own) const;  // for all the nodes' crowds
+  // Whether that change leases room that starts are still using.
+  bool awaits_starts(const Share& before, const Share& after) const;
   // The node has taken more of the group, and so has used any claim.
   void end_claim() { claim_ = {}; }
 
@@ -59,6 +66,8 @@ class ServiceGroupAccount {
   };
 
   Rate unleased(const Share& own) const;
+  // What a new lease may take while the starts that have begun go on.
+  Rate beside_starts(const Share& own) const;
   Verdict judge_last_room(Rate needed, Rate left, Time now);
   // Of the peers whose ids are under that.
   Rate claimed_before(AccessId node) const;
@@ -70,6 +79,7 @@ class ServiceGroupAccount {
   Time told_at_;
   Claim claim_;
   Turn turn_;
+  Time short_until_{};
 };
 
 }  // namespace kvod::sharing

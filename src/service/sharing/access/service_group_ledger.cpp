@@ -61,15 +61,27 @@ void ServiceGroupLedger::expect_back(ScreenId screen, Time until) {
 
 void ServiceGroupLedger::advance(Time now) {
   absences_.end_those_due(now);
-  std::erase_if(starts_, [now](const capacity::Start& start) { return now >= start.until; });
+  absl::erase_if(starts_, [&](const auto& start) {
+    if (now < start.second.until) return false;
+    starting_.count(start.second.rate, -1);
+    return true;
+  });
 }
 
-Rate ServiceGroupLedger::starting(Time now) const {
-  Rate rate;
-  for (const capacity::Start& start : starts_) {
-    if (now < start.until) rate += start.rate;
+void ServiceGroupLedger::set_start(ViewerId viewer, StartIs kind,
+                                   std::optional<capacity::Start> start) {
+  if (const auto old = starts_.extract({viewer, kind})) starting_.count(old.mapped().rate, -1);
+  if (!start) return;
+  starts_[{viewer, kind}] = *start;
+  starting_.count(start->rate, 1);
+}
+
+ByteCount ServiceGroupLedger::arrears(const Streams& transport) const {
+  ByteCount film;
+  for (const auto& [viewer, entry] : entries_) {
+    if (!starts_.contains({viewer, StartIs::kRunning})) film += transport.backlog(rider_of(viewer));
   }
-  return rate;
+  return film;
 }
 
 ServiceGroupShare ServiceGroupLedger::share(std::size_t peers) const {
@@ -79,7 +91,8 @@ ServiceGroupShare ServiceGroupLedger::share(std::size_t peers) const {
           .in_crowds = in_crowds_.value(),
           .spread = std::min(in_crowds_.value(), further_peers * crowd_streams_.value()),
           .absent = absences_.streams(),
-          .guests = guests_.value()};
+          .guests = guests_.value(),
+          .starting = starting()};
 }
 
 }  // namespace kvod::sharing

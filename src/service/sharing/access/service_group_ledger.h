@@ -31,16 +31,20 @@ class ServiceGroupLedger {
   // One of its boxes has fallen silent, and its place is kept.
   void expect_back(ScreenId screen, Time until);
   void arrive(ScreenId screen) { absences_.end(screen); }
-  void add_start(capacity::Start start) { starts_.push_back(start); }
+  // A viewer has one start at a time. One that it has been promised is held beside that.
+  enum class StartIs : std::uint8_t { kRunning, kPromised };
+  void set_start(ViewerId viewer, StartIs kind, std::optional<capacity::Start> start);
   void advance(Time now);
 
-  Rate starting(Time now) const;
+  // The film that is owed to viewers who have no start to bring it.
+  ByteCount arrears(const Streams& transport) const;
+  Rate starting() const { return starting_.value(); }
   ServiceGroupShare share(std::size_t peers) const;
 
  private:
   void count(const Entry& entry, int sign);
 
-  absl::flat_hash_map<ViewerId, Entry> entries_;
+  absl::btree_map<ViewerId, Entry> entries_;
   absl::btree_map<std::tuple<TitleId, Phase, ViewerId>, int> riders_;
   absl::btree_map<std::pair<TitleId, Reservation::Crowd>, int> crowds_;
   capacity::Total leased_;
@@ -50,7 +54,8 @@ class ServiceGroupLedger {
   capacity::Total crowd_streams_;  // one for each crowd of two or more
   capacity::Total guests_;
   Absences absences_;
-  std::vector<capacity::Start> starts_;
+  absl::btree_map<std::pair<ViewerId, StartIs>, capacity::Start> starts_;
+  capacity::Total starting_;
 };
 
 }  // namespace kvod::sharing

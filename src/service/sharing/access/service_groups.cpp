@@ -4,13 +4,16 @@ namespace kvod::sharing {
 namespace {
 
 using namespace std::chrono_literals;
+using StartIs = ServiceGroupLedger::StartIs;
 
 constexpr Duration kReviewEvery = 100ms;
+constexpr Duration kPromiseLasts = 200ms;        // a sound server answers well within it
 constexpr Rate kRounding = from_streams(0.001);  // of a lease
 constexpr double kAmpleRoom = 0.25;              // of a budget
 constexpr double kWorthTelling = 0.05;           // a change in the spare
 // Starts leave this share of the spare to boxes that are owed film.
 constexpr double kAlwaysSpare = 0.2;
+constexpr Seconds kCatchUpIn = kLead / 4;  // and enough to send them that film in this time
 
 }  // namespace
 
@@ -53,10 +56,27 @@ ServiceGroups::Judgement ServiceGroups::judge(const Viewer& viewer, Entry wanted
   const ServiceGroupShare before = share_of(group);
   std::optional<Entry> held = group.ledger.exchange(viewer.id, std::move(wanted));
   const ServiceGroupShare after = share_of(group);
+  // A place on a crowd's stream is no place for a stream of one's own.
+  const bool is_short = group.account.is_short(now);
+  const bool leaves_crowd = after.in_crowds < before.in_crowds;
+  const bool may_rejoin = viewer.box.hears_groups && !is_short;
+  const bool had_place = held ? !leaves_crowd || may_rejoin : !is_short;
   group.ledger.exchange(viewer.id, std::move(held));
-  const Verdict verdict = group.account.judge(before, after, priority, now);
+  if (priority == Priority::kFailover && !had_place) priority = Priority::kControl;
+  Verdict verdict = group.account.judge(before, after, priority, now);
+  const bool reboots = viewer.request->priority == Priority::kFailover && !viewer.restores_film();
+  if (verdict == Verdict::kFits && reboots && group.account.awaits_starts(before, after)) {
+    verdict = Verdict::kNotYet;
+  }
+  const bool keeps_place = priority == Priority::kFailover;
+  const bool loses_multicast = leaves_crowd && !viewer.box.hears_groups;
+  const bool lacks_room =
+      verdict == Verdict::kFull || (loses_multicast && !group.account.has_room_to_scatter(after));
+  if (lacks_room && !keeps_place && viewer.request->priority == Priority::kFailover) {
+    group.account.note_shortage(now);
+  }
   if (group.account.has_untold_claim()) review_at_ = now;
-  return {verdict, after.booked > before.booked + kRounding};
+  return {verdict, after.booked > before.booked + kRounding, keeps_place};
 }
 
 bool ServiceGroups::affords(const Viewer& viewer, const Route& route) {
@@ -83,8 +103,10 @@ std::optional<capacity::StartRate> ServiceGroups::fit_start(const Viewer& viewer
                                                             capacity::StartRate rate, Time now) {
   if (viewer.box.service_group == nullptr) return rate;
   Group& group = group_of(viewer);
-  const Rate starting = group.ledger.starting(now);
-  Rate room = (1 - kAlwaysSpare) * group.account.spare(share_of(group)) - starting;
+  group.ledger.advance(now);
+  const Rate starting = group.ledger.starting();
+  Rate room =
+      (1 - kAlwaysSpare) * group.account.spare(share_of(group)) - starting - group.catching_up;
   if (room < rate.least && starting > Rate{}) return std::nullopt;
   // A failure's viewer cannot wait for a turn, which its dead node may hold.
   if (room < rate.least && !viewer.restores_film()) {
@@ -100,13 +122,27 @@ std::optional<capacity::StartRate> ServiceGroups::fit_start(const Viewer& viewer
 void ServiceGroups::add_start(const Viewer& viewer, capacity::Start start, Time now) {
   if (viewer.box.service_group == nullptr) return;
   Group& group = group_of(viewer);
-  group.ledger.add_start(start);
+  group.ledger.set_start(viewer.id, StartIs::kRunning, start);
   limit_spare(group, now);
 }
 
+void ServiceGroups::promise_start(const Viewer& viewer, capacity::StartRate rate, Time now) {
+  if (viewer.box.service_group == nullptr) return;
+  if (const auto fitted = fit_start(viewer, rate, now)) {
+    group_of(viewer).ledger.set_start(viewer.id, StartIs::kPromised,
+                                      capacity::Start{fitted->most, now + kPromiseLasts});
+  }
+}
+
+void ServiceGroups::end_promise(const Viewer& viewer) {
+  if (viewer.box.service_group == nullptr) return;
+  group_of(viewer).ledger.set_start(viewer.id, StartIs::kPromised, std::nullopt);
+}
+
 void ServiceGroups::limit_spare(Group& group, Time now) {
+  group.ledger.advance(now);
   const Rate all = group.account.spare(share_of(group));
-  const Rate spare = std::max(all - group.ledger.starting(now), kAlwaysSpare * all);
+  const Rate spare = std::max(all - group.ledger.starting(), kAlwaysSpare * all);
   if (abs(spare - group.spare) < kWorthTelling * spare) return;
   transport_.limit_spare(*group.spec, group.spare = spare);
 }
@@ -123,8 +159,10 @@ std::vector<ServiceGroupReport> ServiceGroups::review(Time now) {
   for (auto& [id, group] : groups_) {
     group.account.forget_silent_peers(now);
     if (group.spec == nullptr) continue;
-    group.ledger.advance(now);
     limit_spare(group, now);
+    const bool starts = group.ledger.starting() > Rate{};
+    const Seconds arrears = starts ? group.ledger.arrears(transport_) / kOneStream : 0;
+    group.catching_up = from_streams(arrears / kCatchUpIn);
     ServiceGroupShare own = share_of(group);
     own.group = id;
     const std::optional<ServiceGroupShare> news = group.account.take_report(own, now);

@@ -27,6 +27,7 @@ class ServiceGroups {
   struct Judgement {
     Verdict verdict;
     bool takes_more;
+    bool keeps_place = false;  // it only takes back what a failure took, so it waits for nobody
   };
   Judgement judge(const Viewer& viewer, Entry wanted, Priority priority, Time now);
   // A viewer who follows a stream for another group's viewers saves its node a stream, but costs
@@ -39,6 +40,9 @@ class ServiceGroups {
   std::optional<capacity::StartRate> fit_start(const Viewer& viewer, capacity::StartRate rate,
                                                Time now);
   void add_start(const Viewer& viewer, capacity::Start start, Time now);
+  // Keeps a start for a viewer who is asking a server, so that no later request takes it meanwhile.
+  void promise_start(const Viewer& viewer, capacity::StartRate rate, Time now);
+  void end_promise(const Viewer& viewer);
 
   // The node has reached a server, through which its peers can be heard.
   void listen(Time now) { listens_since_ = std::min(listens_since_, now); }
@@ -56,7 +60,8 @@ class ServiceGroups {
     const ServiceGroup* spec = nullptr;  // until a viewer comes, only peers have spoken of it
     ServiceGroupAccount account;
     ServiceGroupLedger ledger;
-    Rate spare;  // as transport was last told
+    Rate spare;        // as transport was last told
+    Rate catching_up;  // what starts must leave to pictures that are going on
   };
 
   Group& group_of(const Viewer& viewer);

@@ -206,15 +206,19 @@ class Starter::Trial {
     const bool comes_home = !viewer_.admitted && viewer_.standing == Standing::kHomecoming;
     const Priority priority = comes_home ? Priority::kFailover : viewer_.request->priority;
     ServiceGroups& groups = plant_.service_groups();
-    const auto [verdict, takes_more] = groups.judge(
+    const auto [verdict, takes_more, keeps_place] = groups.judge(
         viewer_,
         {viewer_, route_, plant_.reservations().reservation_for(viewer_, mode, picture),
          Plant::asks_of(viewer_, mode)},
         priority, now_);
     if (verdict == HubAccount::Verdict::kFull) return Outcome::kGroupFull;
-    if (verdict == HubAccount::Verdict::kNotYet || (takes_more && !terms.is_first_in_group) ||
-        (start && !groups.fit_start(viewer_, *start, now_))) {
+    if (verdict == HubAccount::Verdict::kNotYet ||
+        (takes_more && !keeps_place && !terms.is_first_in_group)) {
       return Outcome::kGroupBusy;
+    }
+    const bool has_turn = terms.may_start_in_group || (keeps_place && viewer_.restores_film());
+    if (start && !(has_turn && groups.fit_start(viewer_, *start, now_))) {
+      return Outcome::kNoStartInGroup;
     }
     return std::nullopt;
   }
@@ -261,6 +265,7 @@ Priority Starter::priority_at_servers(const Viewer& viewer) {
 Outcome Starter::attempt(Viewer& viewer, Terms terms, Time now) {
   viewer.request->plant = {};
   viewer.request->start = {};
+  plant_.service_groups().end_promise(viewer);
   viewer.request->awaits.clear();
   viewer.settle(now);
   return viewer.request->command.mode == Mode::kPlay ? play(viewer, terms, now)
@@ -341,7 +346,10 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   }
   for (const Draw& draw : passenger.supply) request.awaits.push_back(draw.phase);
   request.plant = plant_.budget().book({rise});
-  if (rate) request.start = plant_.budget().hold_start(*rate);
+  if (rate) {
+    request.start = plant_.budget().hold_start(*rate);
+    plant_.service_groups().promise_start(viewer, *rate, now);
+  }
   return Outcome::kAsking;
 }
 
@@ -436,8 +444,9 @@ void Starter::stop(Viewer& viewer, Time now) {
   viewer.split_at.reset();
   plant_.transport().lease_asks(now, rider_of(viewer.id), {});
   if (viewer.admitted) count_place(viewer, -1);
+  // One who is to start again keeps its reservation in its service group meanwhile.
+  if (viewer.admitted) plant_.service_groups().book(viewer, {}, now);
   plant_.reservations().release(viewer);
-  plant_.service_groups().book(viewer, {}, now);
   viewer.picture = Phase::passing(viewer.position(now), now);
   viewer.since = now;
   viewer.mode = Mode::kPause;

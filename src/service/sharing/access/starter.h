@@ -14,16 +14,18 @@ class Starter {
     kNoRoom,     // on the plant
     kNoStart,    // the plant has room, once those who have just started have their leads
     kNoServer,   // and none was asked
-    kGroupFull,  // these two are like kNoRoom and kNoStart, but only the viewer's service group
+    kGroupFull,  // these three are like kNoRoom and kNoStart, but only the viewer's service group
                  // waits
-    kGroupBusy,
+    kGroupBusy,  // others are ahead of it for the room there
+    kNoStartInGroup,
   };
   struct Terms {
     bool may_take = true;  // nobody with a better claim waits for the plant
     bool may_order = true;
     bool may_start = true;  // or one does, but for lasting room, which a start does not take
     double scale = 1;       // there must be room for so many times what it takes; see TrunkReserve
-    bool is_first_in_group = true;  // nobody with a better claim waits for its service group
+    bool is_first_in_group = true;   // nobody with a better claim waits for its service group
+    bool may_start_in_group = true;  // or one does, but for lasting room
   };
 
   Starter(Plant& plant, Servers& servers, Feeds& feeds, Keeper& keeper, const BufferPrice& price,

@@ -238,6 +238,7 @@ void AccessPolicy::State::close(Time now, Viewer& viewer) {
   Film& film = *viewer.film;
   requests_.withdraw(viewer);
   starter_.stop(viewer, now);
+  plant_.service_groups().book(viewer, {}, now);
   plant_.transport().drop(now, rider_of(viewer.id));
   std::erase(film.viewers, &viewer);
   viewers_.erase(ViewerId{viewer.id});

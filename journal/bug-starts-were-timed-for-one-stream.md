@@ -1,0 +1,19 @@
+# Tapping skip on a slow line lost film, and large titles stalled after a jump
+
+Found by a model that tested 4.0.0 on real processes. The figures are simulated.
+
+## Large titles
+
+A title of three streams on the usual line had 36 stalls in 60 jumps. Whether a start is slow went by streams, so the box began on a forecast. The bounds now grow with the title's rate, and there are none.
+The median jump there takes 0.98 s, and took 0.31 s. Test: `large-title-stalled-after-a-jump.toml`.
+
+## Tapping skip, which is still open
+
+With ten skips 0.6 s apart, on lines of 1.7 streams, 12 boxes have 14 stalls and lose 704 frames. A box holds its next command back for 0.7 s at most, and a start takes longer, so each grant ends the start before it.
+
+| Try | Tapping | Longest skip in `SlowLine.HasItsNewFilmRepairedAfterASkipJustPastItsLead`, which allows 1.2 s |
+|---|---|---|
+| After any slow start, wait up to 4 s for 1.5 s of film | No stall, on real processes either | 2.1 s |
+| Wait so only once a start has been given up | 2 stalls of 0.9 s | 1.5 s |
+
+The first cures it, but delays a skip that closely follows another, which that test counts as a slow repair. Neither was kept.
