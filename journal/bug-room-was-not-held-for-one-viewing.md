@@ -13,3 +13,7 @@ So a node remembers for 10 s that a screen has come straight from another film, 
 A node that did not serve the film in between cannot know this, and still takes the way back for a reboot.
 
 The cost is that a viewer who changes film can be refused, as after a `close`: by a busy node, or where the new film does not fit.
+
+The first cure let any arrival of a screen end its absence, even as a newcomer who might then be refused. That freed room which 4.0.0 had kept, and the pinned evening 880027 got five stalls.
+I blamed the change of film, but taking that out left the history as it was. Now only an admitted box at its home ends its absence, as in 4.0.0, and the evening passes.
+Its history still differs from the old one from 19 s on, so that pass owes something to chance. The stalls themselves are the known issue of full nodes on lossy lines, which is not cured.

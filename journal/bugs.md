@@ -1,6 +1,6 @@
 # The bugs
 
-One page for each bug of 2.0.0, or of a cure for one: who found it, how it showed, its cause, the cures that failed, and its test.
+One page for each bug of 2.0.0 or 4.0.0, or of a cure for one: who found it, how it showed, its cause, the cures that failed, and its test.
 The bugs of 3.0.0 were cured by rules, and each is on its rule's page in [the index](README.md).
 The testers and those who mended the bugs were models. [The page of known issues](../docs/known-issues.md) lists those that are still open.
 
@@ -408,3 +408,45 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [Feeds went unheard though they were there](bug-feeds-that-went-unheard.md)
 - [Restores, renames and commands at once undid orders](bug-orders-that-went-back.md)
 - [The recorder that heard less wrote the block](bug-the-recorder-that-heard-less-wrote.md)
+- [A paused HLS player stopped the screen that was being watched](bug-a-paused-player-stops-a-watched-screen.md)
+- [A restore revived a cancelled order](bug-a-restore-revived-a-cancelled-order.md)
+- [Commands took a node that was out of reach for a stopped one](bug-a-silent-node-passed-for-stopped.md)
+- [An HLS viewing died with its gateway's session](bug-a-viewing-dies-with-its-session.md)
+- [Any token could save a clear copy of a protected film](bug-any-token-saves-a-protected-film.md)
+- [Brief losses and doubtful sound passed unmarked](bug-brief-losses-and-doubtful-sound-passed.md)
+- [Five ways lost a place that the viewer had chosen](bug-chosen-places-did-not-count.md)
+- [A film of 4.0.0 still lost its decisions](bug-decisions-of-the-fourth-release.md)
+- [A described sidecar reopened a licence](bug-described-sidecar-reopened-a-licence.md)
+- [A dropout after a delay was cut out](bug-dropout-after-a-delay-was-cut-out.md)
+- [A film took the next delivery's labels](bug-early-sidecar-gave-its-labels.md)
+- [Editions forgot how they were made](bug-editions-forgot-how-they-were-made.md)
+- [A freeze or a restore revived an ended grant](bug-ended-grant-went-on.md)
+- [A recorder's sockets heard the wrong network, or none](bug-feed-sockets-heard-the-wrong-network.md)
+- [The guard of places had two holes and a dead end](bug-guard-of-places-had-holes.md)
+- [Encrypted HLS named no key, or the wrong cipher](bug-hls-names-no-key-or-the-wrong-cipher.md)
+- [A slate came late, or not at all, and a lost rendition hung an app](bug-late-or-missing-slates.md)
+- [Repeated, reordered, late and lost packets spoilt a recording](bug-network-faults-spoilt-recordings.md)
+- [An old sidecar reopened an upgraded title](bug-old-sidecar-reopened-an-upgraded-title.md)
+- [One viewing could take the gateway down](bug-one-viewing-takes-the-gateway-down.md)
+- [Only titles showed that a store was lost](bug-only-titles-showed-a-lost-store.md)
+- [An outage was billed as film sent](bug-outage-was-billed.md)
+- [An overload fed itself](bug-overload-feeds-itself.md)
+- [The page acted on an old description of its film](bug-page-acted-on-an-old-description.md)
+- [A paused box lost its grant's extension](bug-paused-box-lost-its-extension.md)
+- [A programme took the format of the one before it](bug-programme-took-the-format-of-the-one-before.md)
+- [Protection followed what had been seen](bug-protection-was-inferred.md)
+- [A purge lost the closing place](bug-purge-lost-the-closing-place.md)
+- [The record check's page played on in a pause](bug-record-check-played-on-in-a-pause.md)
+- [A recorder knew a track only by its place](bug-recorder-knew-tracks-by-their-place.md)
+- [A recording lost pictures whose timestamps were missing or rounded](bug-recording-loses-unstamped-pictures.md)
+- [A resume overtook the same box's closing save](bug-resume-overtook-its-own-close.md)
+- [RTSP hung, or was wrong, at a film's end and behind a wait](bug-rtsp-at-the-ends.md)
+- [The same CPIX file was refused after the upgrade](bug-same-keys-were-refused.md)
+- [A short cut billed film twice, and lifted the limit on screens](bug-short-cuts-billed-twice.md)
+- [A stray copy of a protected film was published clear](bug-stray-copy-was-published-clear.md)
+- [The page was wrong in a pause, and at a reload](bug-the-page-in-a-pause.md)
+- [The changelog's way back lost a recording that was under way](bug-the-way-back-lost-a-recording.md)
+- [Tokens crossed the network in the clear by default](bug-tokens-cross-the-network-in-the-clear.md)
+- [A viewing that never played outlived its token](bug-unplayed-viewings-outlive-their-token.md)
+- [The upgrade published a redelivered film again](bug-upgrade-republished-a-redelivered-film.md)
+- [One wrong clock at a cold start lost a viewing record](bug-wrong-clock-lost-a-record.md)

@@ -50,7 +50,7 @@ access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings&
       .findings = findings,
       .flash = flash != nullptr ? flash->config() : flash::Config{},
       .service_groups = service_groups_of(shell),
-      .records_days = shell.cluster().keep.records_days,
+      .records_days = shell.cluster.keep.records_days,
       .lanes = &shell.lanes()};
 }
 

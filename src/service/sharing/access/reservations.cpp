@@ -70,7 +70,8 @@ void Reservations::expect_back(const Viewer& viewer, Time now) {
 
 void Reservations::arrive(const Viewer& viewer, Time now) {
   back_by_ = std::min(back_by_, now + kTimeToComeBack);
-  absences_.end(viewer.box.screen);
+  // A newcomer may be refused, and its screen may then still come back to the viewing that it left.
+  if (viewer.standing != Standing::kNewcomer && !viewer.box.home) absences_.end(viewer.box.screen);
 }
 
 void Reservations::advance(Time now) {
