@@ -39,6 +39,7 @@ On 32 quiet cores. The first three rows were run before the last changes to shed
 | largest-node, once | 16,780 viewers and no gap. `isolation` was broken 51 times |
 | hub-of-two-storm, once | 8,742 viewers, and every promise kept |
 | The ramp on 12 cores, twice | 31,204 and 33,078 viewers, with no collapse |
+| The whole of friday-thin, once, on seed 4412 | 69,993 viewers, 6 refused, no stall or gap, and every promise kept |
 | 70,000 viewers, stopped for 1 s and for 5 s, once | No gap from 15 s after each stop |
 | The storm on a small full node, four times | No gap. The longest control took 5.6 to 10.1 s |
 | A node that shares its core with three loops, and with eight | 99 and 100% of frames shown; 33 and 65% |
