@@ -270,6 +270,19 @@ def test_a_key_that_is_corrected_under_its_id_opens_the_film(cluster, tmp_path):
         wait_until(lambda: is_exact_with(bytes([2 * times] * 16)))
 
 
+def test_new_viewers_get_the_new_systems_of_the_same_key(cluster, tmp_path):
+    def names_the_vendor():
+        return str(WIDEVINE) in Manifest(dash_url(cluster, next(subscribers), title="tried")).text
+
+    keys = tmp_path / "keys.cpix"
+    write_cpix(keys, CLEAR_KEY)
+    cluster.kvod("ingest", make_small_film(tmp_path / "tried.mp4", 4), "--protect", "--cpix", keys)
+    assert not names_the_vendor()
+    write_cpix(keys, WIDEVINE)
+    cluster.kvod("titles", "protect", "tried", "--cpix", keys)
+    wait_until(names_the_vendor)
+
+
 def test_the_track_of_subtitles_that_the_page_asks_for_stays_readable(cluster, tmp_path):
     (tmp_path / "words.srt").write_text("1\n00:00:01,000 --> 00:00:03,000\nBonjour\n")
     ffmpeg("-i", make_small_film(tmp_path / "bare.mp4", 4), "-i", tmp_path / "words.srt", "-c",

@@ -54,6 +54,13 @@ void PlayerSession::key_pressed() {
   if (sitting_.cut_off_for < kLongOutage) deck_.call(Signal::kKeyPressed);
 }
 
+void PlayerSession::key_pressed_since(Time earliest) {
+  // A reconnection's first reports have no earlier one to be dated by.
+  const bool is_undated = sitting_.heard_at[0] + kLongAgo / 2 < earliest;
+  if (is_undated) sitting_.reached_at = std::max(sitting_.reached_at, earliest);
+  key_pressed();
+}
+
 void PlayerSession::sought(Time now) {
   sitting_.spares_saved = false;
   sitting_.named.reset();

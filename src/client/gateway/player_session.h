@@ -58,6 +58,8 @@ class PlayerSession final : public settop::Screen {
   void plays();
   void takes_film();  // which a player that has come back by itself may do in a pause
   void fetches();     // the same, by a player that would do so in any pause
+  // The same as `key_pressed`, for a key that may be all that a new session knows of the past.
+  void key_pressed_since(Time earliest);
   void went_without_film(Duration length);
   // How long the player has just been out of touch, or 0. A key that comes then may be that old.
   void was_cut_off(Duration length);

@@ -74,7 +74,8 @@ class Sessions::Session final : public settop::Screen,
     const auto viewing_of = [](const std::string& grant) {
       return auth::Grant::read(grant).value_or(auth::Grant{}).viewing;
     };
-    if (viewing_of(pass.grant) == viewing_of(session_.grant())) {
+    if (viewing_of(pass.grant) == viewing_of(session_.grant()) &&
+        pass.begun_under != pass.mark_of(whole.protection, keys_.get())) {
       for (const auto& earlier : library_.earlier_protections(title.edition_id())) {
         if (pass.begun_under == pass.mark_of(earlier, keys_.get())) whole.protection = earlier;
       }

@@ -96,7 +96,8 @@ void Tracker::given_other_part() {
 void Tracker::hear(Time now, const PageReport& report) {
   session_.spoke(now);
   if (report.key == PageReport::Key::kSeek) session_.sought(now);
-  if (report.key == PageReport::Key::kOther) session_.key_pressed();
+  constexpr std::chrono::seconds kOldestKey{10};  // report.js tells of no older one
+  if (report.key == PageReport::Key::kOther) session_.key_pressed_since(now - kOldestKey);
   if (!report.place) return;
   source_ = Source::kPage;
   ends_at_ = kNever;

@@ -379,6 +379,14 @@ TEST_F(HlsViewing, APictureThatMovesTakesTheViewingUpThoughNoFilmIsAskedFor) {
   EXPECT_TRUE(paused) << "the player holds the film, so none is sent again";
 }
 
+TEST_F(HlsViewing, APauseThatTakesTheViewingUpIsDatedByItsKey) {
+  const Time pressed = now;
+  viewing.hear(now, {.place = 20, .key = PageReport::Key::kOther});
+  run(1s);
+  EXPECT_EQ(place, 20);
+  EXPECT_GE(dated, pressed - 10s);
+}
+
 TEST_F(HlsViewing, AGoodbyeThatFindsNoSessionStillEndsTheViewing) {
   viewing.hear(now, {.place = 20, .leaves = true});
   run(1s);
