@@ -1,4 +1,6 @@
 // What a session is billed for, and when its grant holds, through outages and short cuts.
+#include <gtest/gtest-spi.h>
+
 #include "client/box/test_household.h"
 
 namespace kvod::box::test {
@@ -139,6 +141,34 @@ TEST_F(Outage, OfTheStoreAtAColdStartLetsNoWrongClockLoseOrDoubleARecord) {
       EXPECT_EQ(kept(), before + 1) << error / 1h << " h, " << quits_in_the_outage;
     }
   }
+}
+
+TEST_F(Outage, ExpectedToFailOfTheStoreAtAColdStartLetsNoWrongClockMisdateARecord) {
+  nodes[0].start_before_the_store(1h);
+  memory().available = false;
+  run(3s);
+  const Time opened = now;
+  Home& home = switch_on(0);
+  memory().available = true;
+  nodes[0].reach_store(true);
+  run(5s);
+  home.box.close(now);
+  run(5s);
+  const Seconds began = to_seconds(records().at(0).name.began.time_since_epoch());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(began, to_seconds(opened), 1), "began");
+}
+
+TEST_F(Outage, ExpectedToFailOfTheStoreDropsNoBookmark) {
+  Home& home = switch_on(0);
+  memory().available = false;
+  for (int count = 0; count < 70; ++count, run(200ms)) home.box.bookmark(now);
+  memory().available = true;
+  run(20s);
+  home.box.close(now);
+  run(2s);
+  const std::size_t kept = switch_on(0, {}, std::nullopt).bookmarks.size();
+  ASSERT_GE(kept, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, 70), "kept");
 }
 
 TEST_F(Outage, OfTheStoreLetsNoResumeOvertakeItsBoxsOwnClose) {
