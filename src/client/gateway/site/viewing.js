@@ -20,7 +20,7 @@ export class Viewing {
   // `pass` is from before a reload.
   constructor(token, title, projector, view, pass) {
     Object.assign(this, { token, title, projector, view, frame: null, seen: null, speed: 0, failures: 0 });
-    Object.assign(this, { pass, film: title.film, passIsOld: Boolean(pass), pressed: true });
+    Object.assign(this, { pass, passIsOld: Boolean(pass), pressed: true });
     Object.assign(this, { edits: [], unanswered: 0, gapAt: -Infinity, household: new Household(token, title) });
     this.watchdog = setInterval(() => this.check(), PATIENCE_MS / 3);
   }
@@ -33,8 +33,8 @@ export class Viewing {
     else if (frame !== this.target) this.dropBookmarks();
     this.hangUp();
     Object.assign(this, { target: frame, next, resuming: resume, frozen: true, unsure: false, gaveWay: false });
-    const { token, title, pass, film } = this;
-    const { name } = title;
+    const { token, title, pass } = this;
+    const { name, film } = title;
     this.link = new Link({ token, title: name, film, pass, frame: resume ? null : frame, reconnect: !this.pressed }, {
       onFrame: (head, body) => this.frozen || this.projector.add(head, body),
       onSubtitles: (track, webvtt) => this.view.subtitles.add(track, webvtt),
@@ -286,7 +286,6 @@ export class Viewing {
     } else if (event === 'refused' && !notice.may_pass && this.passIsOld) {
       // That viewing is over, but the name may be a new master's.
       this.pass = this.passIsOld = false;
-      this.film = null; // the gateway may not have heard yet that this film is off view
       this.open(this.target, this.next);
     } else if (event === 'closed' || event === 'refused') {
       this.failures = 0;
