@@ -227,7 +227,8 @@ export class Viewing {
     this.frame = this.seen = frame;
     this.shownAt = performance.now();
     this.noteActivity();
-    if (this.state === 'closed') remember({ rest: this.rest }); // the last frames come after the close
+    // The last frames come after the close.
+    if (history.state?.rest?.state === 'closed') remember({ rest: this.rest });
     if (!this.link) return;
     this.link.frame = frame;
     if (!this.asked) this.pressed = false;
