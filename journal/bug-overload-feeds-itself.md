@@ -53,3 +53,5 @@ The violations of `silence` that we traced were of a viewer who was admitted as 
 ## Cost
 
 Nodes with crowds, and strained servers, admit fewer viewers. A storm's controls wait longer. A node that stays too slow stops its newest viewers.
+
+`test_a_disk_that_is_slow` delayed every `pread` of the server. A server now reads its threads' clocks in `/proc` by that call too, so the test froze its loop, as no disk can. The same delay now hits only the disk's files.

@@ -38,7 +38,9 @@ def test_disks_that_are_away_with_every_copy_of_a_film(cluster):
 
 
 def test_a_disk_that_is_slow(cluster):
-    with cluster.tampering("server:0", "pread64", "delay_enter=1500ms"):
+    files = list((cluster.folder / "server-0").iterdir())
+    assert any(file.suffix == ".asset" for file in files)
+    with cluster.tampering("server:0", "pread64", "delay_enter=1500ms", files):
         cluster.play_crowd(30)
         cluster.assert_lasting("server:0", "disk_slow")
     cluster.assert_clears("server:0", "disk_slow")
