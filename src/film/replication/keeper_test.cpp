@@ -408,7 +408,7 @@ TEST_F(Replication, ARoundFetchesOneFilmSoThatABriefDirectoryFillsNoDisk) {
 TEST_F(Replication, AnotherClustersKeysAreRefused) {
   publish();
   Peer stranger(directory.servers[ranked[0]], auth::Keys::from_seed(2));
-  const auto refused = ThrowsMessage<Error>(HasSubstr("credentials"));
+  const auto refused = ThrowsMessage<Error>(HasSubstr("another cluster key"));
   EXPECT_THAT([&] { stranger.read(kFilm, 0, 64); }, refused);
   EXPECT_THAT([&] { stranger.upload(TitleId{7}, original); }, refused);
 }
