@@ -160,6 +160,19 @@ def test_with_no_display_it_fails_and_moves_no_place(cluster, tmp_path, monkeypa
     assert place_of(cluster, 3)["frame"] == before
 
 
+@pytest.mark.parametrize("fault, keys, status", [("exec 0<&-", "", 1), (":", "quit\n", 0)],
+                         ids=["stops reading", "does not quit"])
+def test_a_player_that_hangs_as_it_ends_is_killed(cluster, tmp_path, monkeypatch, fault, keys,
+                                                  status):
+    player = tmp_path / "mpv"
+    player.write_text(f"#!/bin/sh\ntrap '' TERM\n{fault}\nexec /bin/sleep 100\n")
+    player.chmod(0o755)
+    monkeypatch.setattr(cluster, "environment",
+                        {"KVOD_CLUSTER": str(cluster.file), "PATH": str(tmp_path)})
+    done = cluster.kvod("watch", TITLE, "--subscriber", 30, expect=status, input=keys, timeout=60)
+    assert ("the player failed" in done.stderr) == (status != 0)
+
+
 def test_it_takes_the_longest_token_and_refuses_a_longer_line(cluster):
     labels = [word for n in range(31) for word in ("--allow", f"label-{n}")]
     longest = token(cluster, 4, *labels, "--film", TITLE)

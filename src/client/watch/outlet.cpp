@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -36,6 +37,24 @@ const std::vector<std::string> kFfplay{
 // mpv keeps its last few pictures back until more follow, so at a film's end it stops short.
 constexpr Duration kRunDryAfter = std::chrono::seconds(1);
 
+// mpv 0.35 can spin for ever as it shuts down, deaf to SIGTERM. Returns false if it was killed.
+bool await_end(pid_t player) {
+  constexpr int kPatienceMs = 5000;
+  const os::Descriptor process(static_cast<int>(::syscall(SYS_pidfd_open, player, 0)));
+  pollfd end{process.get(), POLLIN, 0};
+  if (TEMP_FAILURE_RETRY(::poll(&end, 1, kPatienceMs)) > 0) return true;
+  ::kill(player, SIGKILL);
+  return false;
+}
+
+// Closing the window gives 0, and a signal 4 (mpv) or 123 (ffplay).
+bool has_failed(pid_t ended_player) {
+  constexpr int kLastFailure = 3;
+  siginfo_t end{};
+  os::checked(::waitid(P_PID, ended_player, &end, WEXITED | WNOWAIT), "wait for the player");
+  return end.si_code == CLD_EXITED && end.si_status != 0 && end.si_status <= kLastFailure;
+}
+
 }  // namespace
 
 Outlet::Outlet(const std::string& path) {
@@ -60,7 +79,9 @@ Outlet::Outlet(const std::string& path) {
 
 Outlet::~Outlet() {
   file_ = os::Descriptor();
-  if (player_ != 0) ::waitpid(player_, nullptr, 0);
+  if (player_ == 0) return;
+  if (switched_off_) await_end(player_);
+  ::waitpid(player_, nullptr, 0);
 }
 
 void Outlet::start_player() {
@@ -81,12 +102,8 @@ void Outlet::begin() {
   os::checked(::ftruncate(file_.get(), 0), "empty the output file");
 }
 
-// Closing the window gives 0, and a signal 4 (mpv) or 123 (ffplay).
 void Outlet::check_player() const {
-  constexpr int kLastFailure = 3;
-  siginfo_t end{};
-  if (player_ == 0 || ::waitid(P_PID, player_, &end, WEXITED | WNOWAIT) != 0) return;
-  if (end.si_code == CLD_EXITED && end.si_status != 0 && end.si_status <= kLastFailure) {
+  if (player_ != 0 && (!await_end(player_) || has_failed(player_))) {
     throw Error("the player failed, as it does with no display: use --output, or a browser");
   }
 }
