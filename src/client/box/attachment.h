@@ -47,6 +47,7 @@ class Attachment {
   void receive(Time now, const wire::Packets& packets);
   void receive(Time now, const wire::Status& status);
   void receive(Time now, const wire::Beacon& beacon);
+  void blame_for(Piece damaged) { reception_.spoil(damaged); }
 
   const Node& node() const { return node_; }
   const Reception& reception() const { return reception_; }

@@ -66,7 +66,8 @@ void Playback::keep(Time now, const wire::BlockRef& block) {
     if (sealed_.size() < kMaxSealed) sealed_.push_back(block);
     return;
   }
-  if (block->name().title != title_.id) return;  // it was begun before a switch
+  const wire::BlockName& name = block->name();
+  if (name.title != title_.id) return;  // it was begun before a switch
   // A block that is late must not be presented as if it had been here in time.
   catch_up(now);
 
@@ -75,9 +76,9 @@ void Playback::keep(Time now, const wire::BlockRef& block) {
     plaintext.clear();
   } else if (!media::unseal(title_, *block, plaintext)) {
     ++counters_.malformed;
+    if (roaming_) roaming_->note_damage({name.track, name.index});
     return;
   }
-  const wire::BlockName& name = block->name();
   ClientBuffer::Slot* slot = buffer_.reserve({name.track, name.index}, intake_.outlook());
   if (slot == nullptr) return;
   slot->whole = true;

@@ -44,6 +44,12 @@ void Reception::count(Time now, const wire::Packets& packets) {
   last_at_ = arrival.last_at = now;
 }
 
+void Reception::spoil(Piece piece) {
+  auto* arrival = std::ranges::find(recent_, piece, &Arrival::piece);
+  if (arrival == recent_.end() || std::exchange(arrival->spoilt, true)) return;
+  lost_ = std::min(expected_, lost_ + arrival->in_order);
+}
+
 Reception::Arrival& Reception::arrival_of(Time now, const wire::PacketHeader& header) {
   const Piece piece{header.block.track, header.block.index};
   const auto matches = [&](const Arrival& arrival) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -13,6 +14,13 @@ namespace kvod::box {
 class Reception {
  public:
   void count(Time now, const wire::Packets& packets);
+  // The piece has failed its seal. No packet says that it is the damaged one, so all are lost.
+  void spoil(Piece piece);
+  // One block may be damaged in a sound node's memory, and its crowd should not flee for that.
+  bool keeps_spoiling() const { return std::ranges::count(recent_, true, &Arrival::spoilt) >= 2; }
+  bool has_brought(Piece piece) const {
+    return std::ranges::count(recent_, piece, &Arrival::piece) > 0;
+  }
 
   double blocks() const { return blocks_; }          // all that has come, in blocks' worths
   double best_share() const { return best_share_; }  // that has come of one block, at the first try
@@ -39,6 +47,7 @@ class Reception {
     int highest = 0;
     int in_order = 1;
     bool overtaken = false;  // other film has come since its last packet, soon after
+    bool spoilt = false;
   };
 
   Arrival& arrival_of(Time now, const wire::PacketHeader& header);

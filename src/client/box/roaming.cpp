@@ -115,6 +115,15 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
   return verdict == Verdict::kMove;
 }
 
+// If two nodes have sent parts of it, either may be at fault.
+void Roaming::note_damage(Piece piece) {
+  if (!trial_ || !trial_->candidate->reception().has_brought(piece)) {
+    current_->blame_for(piece);
+  } else if (!current_->reception().has_brought(piece)) {
+    trial_->candidate->blame_for(piece);
+  }
+}
+
 void Roaming::advance(Time now, Condition condition) {
   condition_ = condition;
   current_->notice_hold_up(now);
@@ -168,7 +177,8 @@ Roaming::Cause Roaming::cause(Time now) const {
   if (current_->full()) return Cause::kSentAway;
   // A box that has only just started has no time to find out whether its node will recover.
   const bool at_risk = condition_.nearly_dry && current_->falters(now);
-  if ((condition_.starving || at_risk) && now >= may_flee_at_) return Cause::kStarved;
+  const bool is_ill_fed = condition_.starving || current_->reception().keeps_spoiling();
+  if ((is_ill_fed || at_risk) && now >= may_flee_at_) return Cause::kStarved;
   if (!condition_.settled) return Cause::kNone;
   if (beacon_is_poor(now) && now >= may_choose_at_) return Cause::kPoorBeacon;
   const bool homesick = !is_home(current_->node()) && home_.due(now, current_->hears_multicast());

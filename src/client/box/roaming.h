@@ -39,6 +39,8 @@ class Roaming {
   bool receive(Time now, Address from, const wire::Beacon& beacon);
   // False if the status is not from the node that, after it, serves the session.
   bool receive(Time now, Address from, const wire::Status& status);
+  // The piece has failed its seal.
+  void note_damage(Piece piece);
 
   void advance(Time now, Condition condition);
   Time deadline() const;

@@ -1,6 +1,7 @@
 #include "service/access/fetcher.h"
 
 #include "base/core/backoff.h"
+#include "film/media/seal.h"
 
 namespace kvod::access {
 namespace {
@@ -112,11 +113,23 @@ void Fetcher::assembled(Time now, wire::BlockRef block) {
   missing_.erase(name);
   const Title* title = directory_.find(name.title);
   if (title == nullptr) return buffer_.abandon(name);
+  if (Bytes plaintext; last_record_->take_check() && !media::unseal(*title, *block, plaintext)) {
+    return replace_damaged(now, *block);
+  }
   const ByteCount film = name.track == wire::Track::kPlay
                              ? block_size(*title)
                              : from_stream_seconds(block->shape().bytes / stream_bytes_);
   taken_in_.add(now, to_stream_seconds(film));
   if (buffer_.put(now, std::move(block), film)) arrived_(now, name);
+}
+
+// The sender of its last packet is blamed, since few blocks are made of two servers' packets.
+void Fetcher::replace_damaged(Time now, const wire::Block& block) {
+  const wire::BlockName& name = block.name();
+  ++counters_["blocks_damaged"];
+  last_record_->damaged(now, name, block.shape().packets());
+  buffer_.abandon(name);
+  fetch(now, name, choose(name.title, servers_.at(*last_server_), 1));
 }
 
 bool Fetcher::pursue(Time now, const wire::BlockName& name) {

@@ -36,6 +36,8 @@ class Fetcher final : transport::Reassembler::Owner {
   bool fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first);
   // True if the block is here or under way, and then it is not given up for a while yet.
   bool pursue(Time now, const wire::BlockName& name);
+  // Their blocks are then opened as they come, until many in a row have been sound.
+  void suspect_holders_of(TitleId title) { health_.suspect_holders_of(title); }
 
   void advance(Time now);
   Time deadline() const {
@@ -56,6 +58,7 @@ class Fetcher final : transport::Reassembler::Owner {
   void abandoned(const wire::BlockName& name) override { buffer_.abandon(name); }
   void assembled(Time now, wire::BlockRef block) override;
 
+  void replace_damaged(Time now, const wire::Block& block);
   void note_withheld(ServerId server, const wire::BlockName& name);
   bool trusts(Address from, std::size_t packets);
   bool may_ask(Time now, const wire::BlockName& name, std::size_t packets, bool doubtful = false);

@@ -16,6 +16,7 @@ constexpr double kMostLost = 0.05;
 constexpr double kMostWithheld = 0.33;
 constexpr double kFewestBlocks = 6;  // fewer may be chance, and repair copes with them
 constexpr Duration kActAgain = 1s;
+constexpr int kChecksAfterDamage = 1000;  // blocks
 
 constexpr Duration kSampleEvery = 250ms;
 constexpr double kWholeEnough = 0.95;
@@ -37,11 +38,22 @@ void ServerHealth::Record::withheld(TitleId title, double packets) {
   title_ = title;
 }
 
+void ServerHealth::Record::damaged(Time now, const wire::BlockName& name, std::size_t packets) {
+  lost(name.title, packets);
+  checks_left_ = kChecksAfterDamage;
+  damaged_at_ = now;
+  if (name == sample_) sample_share_ = 0;
+}
+
+bool ServerHealth::Record::take_check() {
+  return std::exchange(checks_left_, std::max(0, checks_left_ - 1)) > 0;
+}
+
 bool ServerHealth::Record::take_sample(const wire::BlockName& name, wire::Shape shape,
                                        std::size_t packets) {
   if (name != sample_) return false;
   sample_share_ += static_cast<double>(packets) / static_cast<double>(shape.packets());
-  return true;
+  return checks_left_ == 0;
 }
 
 void ServerHealth::Record::fade(double part) {
@@ -50,6 +62,12 @@ void ServerHealth::Record::fade(double part) {
 
 double ServerHealth::Record::harm() const {
   return (lost_ / kMostLost + withheld_ / kMostWithheld) / (1 + arrived_ + lost_ + withheld_);
+}
+
+void ServerHealth::suspect_holders_of(TitleId title) {
+  for (const ServerId holder : directory_.holders(title)) {
+    records_[holder].checks_left_ = kChecksAfterDamage;
+  }
 }
 
 void ServerHealth::review(Time now, bool late) {
@@ -123,12 +141,13 @@ Troubles ServerHealth::troubles(Time now) const {
   std::vector<std::uint32_t> lossy;
   for (const auto& [server, record] : records_) {
     const bool lasts = record.distrusted_since_ <= now - kWorthTelling;
-    if (lasts && links_.is_up(raw(server))) lossy.push_back(raw(server));
+    const bool damages = now < record.damaged_at_ + kTroubleLingers;
+    if ((lasts || damages) && links_.is_up(raw(server))) lossy.push_back(raw(server));
   }
   if (lossy.empty()) return {};
   return {{"server_lossy",
-           fmt::format("film from server {} is lost on its way here, so it takes what it can from "
-                       "other servers; look at that server's link and its MTU",
+           fmt::format("film from server {} is lost or damaged on its way here, so it takes what "
+                       "it can from other servers; look at that server's link, MTU and memory",
                        fmt::join(lossy, ", "))}};
 }
 

@@ -28,6 +28,10 @@ class ServerHealth {
     void lost(TitleId title, std::size_t packets);
     // A whole block, of so many packets, although it was asked for.
     void withheld(TitleId title, double packets);
+    // A block that has failed its seal.
+    void damaged(Time now, const wire::BlockName& name, std::size_t packets);
+    // Whether its next block should be opened. That costs too much to do for every server.
+    bool take_check();
     // True if they belong to a sample, and are of no other use.
     bool take_sample(const wire::BlockName& name, wire::Shape shape, std::size_t packets);
     bool is_sampled() const { return sample_.has_value(); }
@@ -45,6 +49,8 @@ class ServerHealth {
     double withheld_ = 0;
     double blocks_harmed_ = 0;
     TitleId title_{};  // of the latest
+    int checks_left_ = 0;
+    Time damaged_at_ = Time::min();
 
     Time distrusted_since_ = kNever;
     Time act_at_;
@@ -60,6 +66,8 @@ class ServerHealth {
 
   // The reference stays valid.
   Record& of(ServerId server) { return records_[server]; }
+  // A block of the title was found damaged in the synch buffer, and any holder may have sent it.
+  void suspect_holders_of(TitleId title);
 
   // Every 50 ms or so. A node that runs late loses film by its own fault.
   void review(Time now, bool late);

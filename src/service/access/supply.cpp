@@ -69,7 +69,8 @@ void Supply::serve(Time now, Session& session, const wire::Fetch& fetch) {
     if (!viewer) return;
     const bool allowed = may_fetch(*viewer, *policy_.timeline_of(session.viewer), hole);
     if (allowed && hole.packets().empty()) {
-      if (const Title* title = directory_.find(name.title)) buffer_.doubt(name, *title);
+      const Title* title = directory_.find(name.title);
+      if (title != nullptr && buffer_.doubt(name, *title)) fetcher_.suspect_holders_of(name.title);
     }
     if (!allowed || !repair(now, session, name, hole)) {
       ++counters_["asks_ignored"];

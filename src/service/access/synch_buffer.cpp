@@ -93,12 +93,13 @@ void SynchBuffer::prefetch(const wire::BlockName& name) const {
                  kCountBytes + sizeof(wire::Block));
 }
 
-void SynchBuffer::doubt(const wire::BlockName& name, const Title& title) {
+bool SynchBuffer::doubt(const wire::BlockName& name, const Title& title) {
   Entry* entry = blocks_.find(name);
-  if (entry == nullptr || ++entry->doubts != 2) return;
-  if (Bytes plaintext; media::unseal(title, *entry->block, plaintext)) return;
+  if (entry == nullptr || ++entry->doubts != 2) return false;
+  if (Bytes plaintext; media::unseal(title, *entry->block, plaintext)) return false;
   ++counters_["blocks_damaged"];
   erase(name);
+  return true;
 }
 
 void SynchBuffer::list_spares(Time now, TitleId title, Track track,

@@ -55,7 +55,8 @@ class SynchBuffer {
 
   // A box that cannot open a block asks for all of it, again and again. Opening every block here
   // would cost too much, so one is opened only when it is doubted twice, and dropped if damaged.
-  void doubt(const wire::BlockName& name, const Title& title);
+  // True if it was.
+  bool doubt(const wire::BlockName& name, const Title& title);
 
   // Frees the stale blocks of some titles; of all, within kTidyRounds calls.
   static constexpr std::size_t kTidyRounds = 30;
