@@ -89,7 +89,7 @@ def test_a_full_lone_node_serves_a_scattered_crowd_soon_after_it_returns(tmp_pat
 
 
 @pytest.mark.parametrize("seed", [
-    820281, pytest.param(12, marks=open_bug("its boxes need more streams than it has"))])
+    820282, pytest.param(12, marks=open_bug("its boxes need more streams than it has"))])
 def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns(tmp_path, seed):
     scenario(tmp_path, "lone-node-came-back-in-two-slow-waves", [seed], {"isolation"},
              home=OLD_BUGS)

@@ -29,12 +29,14 @@ std::string Receipt::stamp_of(const Source& source) {
 }
 
 std::string Receipt::mark_of(const Destination& cluster) {
+  constexpr Duration kPatience = std::chrono::seconds(3);  // a member may be short of processors
   const KeyRing marks = cluster.keys.derive("receipt");
   // The members take a key that the file has dropped until they are restarted.
-  const bool takes_another = std::ranges::any_of(
-      store::probe_members(cluster.store.current()), [](const store::MemberHealth& member) {
-        return member.guard && member.guard->takes_a_previous_key;
-      });
+  const bool takes_another =
+      std::ranges::any_of(store::probe_members(cluster.store.current(), kPatience),
+                          [](const store::MemberHealth& member) {
+                            return member.guard && member.guard->takes_a_previous_key;
+                          });
   return fmt::format("{:02x}{:02x}{}", fmt::join(marks.current, ""),
                      fmt::join(marks.previous.value_or(Key{}), ""), takes_another ? "+" : "");
 }

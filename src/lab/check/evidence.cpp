@@ -94,7 +94,6 @@ void Evidence::merge(const Evidence& other) {
   append(faults, other.faults);
   append(stints, other.stints);
   append(stays, other.stays);
-  append(loads, other.loads);
   append(standstills, other.standstills);
   for (const auto& [node, seconds] : other.readings) {
     readings[node].insert(seconds.begin(), seconds.end());
@@ -107,7 +106,7 @@ void Evidence::merge(const Evidence& other) {
 
 Evidence examine(const Recording& recording, const std::optional<Facts>& facts,
                  const std::function<void(std::span<const Session>)>& also) {
-  Evidence evidence{.faults = recording.faults, .loads = recording.loads};
+  Evidence evidence{.faults = recording.faults};
   for (const ServiceGroupLoad& load : recording.loads) {
     if (facts) check_budget(load, *facts, evidence.verdict);
   }

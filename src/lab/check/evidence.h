@@ -82,7 +82,6 @@ struct Evidence {
   std::vector<Stay> stays;  // of sessions, as if each shared nothing and its line were lossy
   // For which a server keeps more than it sends: scans, and any pauses that are not in the stints.
   std::vector<Stay> standstills;
-  std::vector<history::ServiceGroupLoad> loads;
 
   const Reading* reading(NodeName node, int second) const;
   void note(const history::Usage& usage);

@@ -35,7 +35,6 @@ std::vector<double> streams_by_second(const std::vector<Stay>& stays, Seconds du
 Fullness::Fullness(const Evidence& evidence, const history::Facts& facts,
                    std::span<const history::Outage> outages)
     : evidence_(evidence), facts_(facts), outages_(outages) {
-  for (const auto& [title, rate] : facts.rates) largest_ = std::max(largest_, rate);
   SharedDemand demand = shared_demand(evidence.stints, facts.cluster);
   demand.paused.insert(demand.paused.end(), evidence.standstills.begin(),
                        evidence.standstills.end());
@@ -64,11 +63,6 @@ Fullness::GroupStreams Fullness::streams_of_group(int group) const {
   if (evidence_.stints.empty()) return streams;
   streams.shared = streams_by_second(
       shared_demand(of_group(evidence_.stints), facts_.cluster).on_plant, facts_.duration);
-  for (const history::ServiceGroupLoad& load : evidence_.loads) {
-    if (load.group != group || load.t < 0 || load.t > facts_.duration) continue;
-    double& shared = streams.shared[static_cast<std::size_t>(load.t)];
-    shared = std::max(shared, load.streams);
-  }
   return streams;
 }
 
@@ -118,16 +112,16 @@ double Fullness::of_buffer(int second, int node) const {
   return reading != nullptr && reading->film >= facts_.cluster.synch_buffer ? 1 : 0;
 }
 
-double Fullness::of_servers(int second, double if_restarted,
-                            const std::vector<int>& holders) const {
+double Fullness::of_servers(int second, double if_restarted, const std::vector<int>& holders,
+                            Rate rate) const {
   double sent = 0;
   int working = 0;
   for (const int server : holders) {
     if (is_failing({Role::kServer, server}, second)) continue;
     const Reading* reading = evidence_.reading({Role::kServer, server}, second);
     if (reading == nullptr) return kUnknown;
-    // What is left on each may be less than the largest title takes.
-    sent += reading->sent + standing_[second] / facts_.cluster.servers + largest_;
+    // What is left on each may be less than the title takes.
+    sent += reading->sent + standing_[second] / facts_.cluster.servers + to_streams(rate);
     ++working;
   }
   if (working == 0) return kUnknown;
@@ -142,7 +136,8 @@ double Fullness::of_servers(int second, double if_restarted,
          usable_of(facts_.cluster.server_streams);
 }
 
-double Fullness::at(For whom, int second, int node, const std::vector<int>& holders) const {
+double Fullness::at(For whom, int second, int node, const std::vector<int>& holders,
+                    Rate rate) const {
   if (facts_.has_other_viewers || second < 0 || second >= std::ssize(standing_)) return kUnknown;
   // The viewers of a node with no peer wait for it, and have drifted apart when it is back.
   double if_restarted = 0;
@@ -152,7 +147,8 @@ double Fullness::at(For whom, int second, int node, const std::vector<int>& hold
     }
   }
   const double buffer = whom == For::kNewcomer ? of_buffer(second, node) : 0;
-  return std::max({of_hub(whom, second, node), of_servers(second, if_restarted, holders), buffer});
+  return std::max(
+      {of_hub(whom, second, node), of_servers(second, if_restarted, holders, rate), buffer});
 }
 
 }  // namespace kvod::lab

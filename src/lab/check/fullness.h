@@ -18,9 +18,9 @@ class Fullness {
            std::span<const history::Outage> outages);
 
   // The share that was taken in that second of whatever is fullest on the way from these servers
-  // through that node, with room left for one failure unless one lasts. kUnknown if the history
-  // does not say.
-  double at(For whom, int second, int node, const std::vector<int>& holders) const;
+  // through that node for a title of that rate, with room left for one failure unless one lasts.
+  // kUnknown if the history does not say.
+  double at(For whom, int second, int node, const std::vector<int>& holders, Rate rate) const;
   // The same for one service group, which needs no room for a failure.
   double of_service_group(For whom, int second, int group) const;
 
@@ -28,22 +28,21 @@ class Fullness {
   // By second.
   struct GroupStreams {
     std::vector<double> alone;
-    std::vector<double>
-        shared;  // or as many as it carried, if more. Empty if the history does not say
+    std::vector<double> shared;  // empty if the history does not say
   };
 
   GroupStreams streams_of_group(int group) const;
   bool is_failing(NodeName node, int second) const;
   double of_hub(For whom, int second, int node) const;
   double of_buffer(int second, int node) const;
-  double of_servers(int second, double if_restarted, const std::vector<int>& holders) const;
+  double of_servers(int second, double if_restarted, const std::vector<int>& holders,
+                    Rate rate) const;
 
   const Evidence& evidence_;
   const history::Facts& facts_;
   std::span<const history::Outage> outages_;
   std::map<int, std::vector<double>> alone_;   // the streams of a hub's viewers, by second
   std::map<int, std::vector<double>> shared_;  // those of a node's, if the history says
-  double largest_ = 1;                         // the streams of the largest title
   std::vector<double> standing_;               // the servers' streams for viewers who pause or scan
   std::vector<GroupStreams> groups_;
 };

@@ -43,6 +43,15 @@ TEST_F(Room, OnlyAFullClusterExcusesAWaitOf20Seconds) {
   EXPECT_THAT(verdict().to_string(), HasSubstr("neither its hub nor its servers were full"));
 }
 
+TEST_F(Room, OnlyTheRateOfTheTitleThatWaitsMayFailToFit) {
+  viewer.open(0).play(1).command(Kind::kSeek, 5000).play(22).effect().play(1).close();
+  servers_send(340);
+  facts->rates["another"] = 60;
+  EXPECT_EQ(broken(), "refusal");
+  facts->rates["film-1"] = 60;
+  EXPECT_EQ(broken(), "");
+}
+
 TEST_F(Room, ACrowdThatSharesDoesNotFillItsHubForACommand) {
   facts->cluster.access_streams = 70;
   const auto broken_beside = [this](FrameIndex apart, bool pauses) {

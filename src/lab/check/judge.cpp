@@ -242,7 +242,8 @@ class Judge {
       return outage.until <= second && second < film_back_at(outage, suspicion);
     });
     if (refilling) return Fullness::kUnknown;
-    return std::max(fullness_->at(who_asks(suspicion), second, node, *holders),
+    return std::max(fullness_->at(who_asks(suspicion), second, node, *holders,
+                                  facts_->rate_of(suspicion.title)),
                     group_fullness(suspicion, second));
   }
 

@@ -189,6 +189,26 @@ TEST_F(Hub, MergesLeaveRoomInTheBufferForAPeersViewers) {
   EXPECT_LE(beside_an_empty_peer - for_merges(), 300.0 / 40);
 }
 
+TEST_F(Hub, TheFilmThatMergesHoldLeavesThatRoomFree) {
+  for (int node = 0; node < 2; ++node) {
+    AccessLimits limits = limits_of(node, 2);
+    limits.synch_buffer = from_stream_seconds(60);
+    region.nodes[node].policy.set_limits(region.now, limits);
+  }
+  region.run(2s);
+  Seconds most = 0;
+  for (int count = 1; count <= 44; ++count) {
+    ASSERT_TRUE(admits(count % 2));
+    const Seconds for_guests = std::min(0.9 * count / 2, 60.0 / 40);
+    for (const Region::Node& node : region.nodes) {
+      const Seconds held = to_stream_seconds(node.policy.figures(region.now).buffered);
+      EXPECT_LT(held + for_guests, 60) << count;
+      most = std::max(most, held);
+    }
+  }
+  EXPECT_GT(most, 20) << "nobody merged";
+}
+
 TEST_F(Hub, KeepsTheRoomOfBoxesThatFellSilentForAFewMinutes) {
   join(2);
   while (admits(viewers % 2)) {
