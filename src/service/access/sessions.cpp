@@ -302,7 +302,7 @@ void Sessions::close(Time now, Session& session, Ending ending,
                      std::optional<wire::RefusalCode> stopped_by) {
   reporter_.finish(now, session, stopped_by);
   admission_.remember(now, session, ending);
-  streams_.remove(now, session, ending == Ending::kForgotten);
+  streams_.remove(now, session, ending == Ending::kForgotten || ending == Ending::kReplaced);
   standbys_.take_back(session.standby);
   table_.remove(session);
 }

@@ -254,6 +254,20 @@ TEST_F(Hub, OnlyTheAbsentScreenEndsItsAbsence) {
   EXPECT_TRUE(admits(0));
 }
 
+TEST_F(Hub, AnAbsentScreenHasItsOwnRoomAsANewcomer) {
+  join(2);
+  while (admits(viewers % 2)) {
+  }
+  region.nodes[0].policy.expect_back(region.now, ViewerId(1));
+  region.nodes[0].policy.close(region.now, ViewerId(1));
+  region.nodes[0].watchers.erase(ViewerId(1));
+  while (admits(0)) {
+  }
+  region.press(0, 1, Mode::kPlay, 2000, 4);
+  region.run(2s);
+  EXPECT_TRUE(watcher(0, 1).picture);
+}
+
 TEST_F(Hub, ExpectedToFailBoxesThatComeBackMuchLaterLeaveTheRoomForAFailure) {
   join(2);
   const auto fill = [this] {

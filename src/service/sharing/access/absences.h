@@ -8,8 +8,9 @@
 
 namespace kvod::sharing {
 
-// The room that is kept for screens that have fallen silent. A screen has at most one absence, and
-// no other screen can end it.
+// The room that is kept for screens whose sessions have ended with their viewings still open. A
+// screen has at most one absence, which ends when its next session is given room. So it outlasts a
+// refusal.
 class Absences {
  public:
   void begin(ScreenId screen, Rate streams, Time until) {
@@ -31,6 +32,10 @@ class Absences {
   }
 
   Rate streams() const { return streams_.value(); }
+  Rate streams_of(ScreenId screen) const {
+    const auto absence = by_screen_.find(screen);
+    return absence == by_screen_.end() ? Rate{} : absence->second.streams;
+  }
 
  private:
   struct Absence {

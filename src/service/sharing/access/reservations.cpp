@@ -42,11 +42,14 @@ void Reservations::restore(Viewer& viewer, const std::optional<Reservation>& res
 }
 
 // A crowd lands on each peer as one stream, so only that many of its viewers count for theirs.
+bool Reservations::shares_with(int others) const {
+  return others > 0 && others >= std::ssize(limits_.peers);
+}
+
 void Reservations::count(Film& film, const Reservation& reservation, int sign) {
   const int others = reservation.crowd ? count_at(film.crowds, *reservation.crowd, sign) : 0;
-  const bool shares = others > 0 && others >= std::ssize(limits_.peers);
   Home& home = homes_[reservation.home];
-  (shares ? in_crowds_ : home.streams).count(reservation.stream, sign);
+  (shares_with(others) ? in_crowds_ : home.streams).count(reservation.stream, sign);
   home.streams.count(reservation.repair, sign);
   unshared_.count(reservation.stream, sign);
   paused_.count(reservation.paused, sign);
@@ -63,16 +66,15 @@ void Reservations::expect_back(const Viewer& viewer, Time now) {
   if (!viewer.reservation) return;
   const Home& home = homes_.at(viewer.reservation->home);
   const bool keeps_room = !limits_.peers.empty() && !viewer.box.home;
-  const Rate streams = home.streams.value() / home.viewers;
+  const auto& [_, stream, repair, crowd, paused] = *viewer.reservation;
+  const bool rides_free = crowd && shares_with(viewer.film->crowds.at(*crowd) - 1);
+  const Rate streams =
+      std::max(rides_free ? repair : stream + repair, home.streams.value() / home.viewers);
   absences_.begin(viewer.box.screen, streams, keeps_room ? now + kTimeToReboot : now);
   if (now >= back_by_) back_by_ = kNever;
 }
 
-void Reservations::arrive(const Viewer& viewer, Time now) {
-  back_by_ = std::min(back_by_, now + kTimeToComeBack);
-  // A newcomer may be refused, and its screen may then still come back to the viewing that it left.
-  if (viewer.standing != Standing::kNewcomer && !viewer.box.home) absences_.end(viewer.box.screen);
-}
+void Reservations::hear_a_box(Time now) { back_by_ = std::min(back_by_, now + kTimeToComeBack); }
 
 void Reservations::advance(Time now) {
   if (now >= back_by_) absences_.end_those_due(now);

@@ -21,8 +21,9 @@ class Reservations {
 
   // The viewer's box has fallen silent, perhaps through no fault of its own. Its place is kept.
   void expect_back(const Viewer& viewer, Time now);
-  // A box has opened a session here. Any place that was kept for it is its to use.
-  void arrive(const Viewer& viewer, Time now);
+  // A box has opened a session here, so the silent ones may be able to come back too.
+  void hear_a_box(Time now);
+  Absences& absences() { return absences_; }
   void advance(Time now);
 
   std::size_t viewers() const { return viewers_; }
@@ -36,6 +37,7 @@ class Reservations {
     capacity::Total streams;
   };
 
+  bool shares_with(int others) const;
   void count(Film& film, const Reservation& reservation, int sign);
 
   const AccessLimits& limits_;

@@ -46,15 +46,18 @@ Rate ServiceGroupAccount::slack(const Share& own, Priority priority) const {
   for (const auto& [id, peer] : peers_) {
     all.booked += peer.share.booked;
     all.in_crowds += peer.share.in_crowds;
-    all.absent += peer.share.absent;
-    all.guests += peer.share.guests;
     all.spread = std::max(all.spread, peer.share.spread);
   }
   const Rate for_controls = budget_ - headroom_of(budget_) - all.booked - all.spread;
   if (priority != Priority::kNewcomer) return for_controls;
-  // A box that has left its home without a word is absent there, and a guest elsewhere.
-  const Rate silent = std::max(Rate{}, all.absent - all.guests);
-  return for_controls - std::min(kMostForScattering, all.in_crowds) - silent;
+  return for_controls - std::min(kMostForScattering, all.in_crowds) - silent(own);
+}
+
+// A box that has left its home without a word is absent there, and a guest elsewhere.
+Rate ServiceGroupAccount::silent(const Share& own) const {
+  Rate streams = own.absent - own.guests;
+  for (const auto& [id, peer] : peers_) streams += peer.share.absent - peer.share.guests;
+  return std::max(Rate{}, streams);
 }
 
 // Half of the headroom is left to multicast that is catching up.
@@ -121,7 +124,9 @@ auto ServiceGroupAccount::judge(const Share& before, const Share& after, Priorit
   const Rate left = slack(after, priority);
   const Rate needed = slack(before, priority) - left;
   if (needed < kNothing) return Verdict::kFits;
-  if (left < Rate{}) return Verdict::kFull;
+  // In a shortage, all that is freed is taken at once, and none of it comes back.
+  const bool spares_the_silent = priority == Priority::kControl && is_short(now);
+  if (left < (spares_the_silent ? silent(after) : Rate{})) return Verdict::kFull;
   const bool waits = awaits_starts(before, after);
   if (limits_.peers.empty()) return waits ? Verdict::kNotYet : Verdict::kFits;
   const Rate at_last_report = slack(told_, priority);

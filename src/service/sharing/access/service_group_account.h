@@ -65,6 +65,7 @@ class ServiceGroupAccount {
     Time ends_at;
   };
 
+  Rate silent(const Share& own) const;
   Rate unleased(const Share& own) const;
   // What a new lease may take while the starts that have begun go on.
   Rate beside_starts(const Share& own) const;

@@ -54,9 +54,15 @@ int ServiceGroupLedger::sole_rides(ViewerId viewer) const {
       entry.rides, [&](Phase phase) { return riders_.at({entry.title, phase, entry.only}) == 1; }));
 }
 
-void ServiceGroupLedger::expect_back(ScreenId screen, Time until) {
-  ensure(!entries_.empty(), "a box is expected back before its viewer is released");
-  absences_.begin(screen, reserved_.value() / static_cast<double>(entries_.size()), until);
+// One who leaves a crowd frees little, but may come back alone.
+void ServiceGroupLedger::expect_back(const Viewer& viewer, Time until) {
+  const Entry& entry = entries_.at(viewer.id);
+  const Rate all = reserved_.value();
+  count(entry, -1);
+  const Rate freed = all - reserved_.value();
+  count(entry, 1);
+  absences_.begin(viewer.box.screen, std::max(freed, all / static_cast<double>(entries_.size())),
+                  until);
 }
 
 void ServiceGroupLedger::advance(Time now) {

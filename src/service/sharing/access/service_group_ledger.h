@@ -29,8 +29,8 @@ class ServiceGroupLedger {
   int sole_rides(ViewerId viewer) const;
 
   // One of its boxes has fallen silent, and its place is kept.
-  void expect_back(ScreenId screen, Time until);
-  void arrive(ScreenId screen) { absences_.end(screen); }
+  void expect_back(const Viewer& viewer, Time until);
+  Absences& absences() { return absences_; }
   // A viewer has one start at a time. One that it has been promised is held beside that.
   enum class StartIs : std::uint8_t { kRunning, kPromised };
   void set_start(ViewerId viewer, StartIs kind, std::optional<capacity::Start> start);

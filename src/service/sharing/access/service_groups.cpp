@@ -33,6 +33,7 @@ void ServiceGroups::rebook(const Viewer& viewer, const Route& route, Time now) {
   const Rate rise = share_of(group).booked - before.booked;
   if (viewer.request && rise > Rate{}) group.account.end_claim();
   if (!arrives) return;
+  if (viewer.reservation) group.ledger.absences().end(viewer.box.screen);
   if (viewer.box.home) group.account.take_over(*viewer.box.home, rise);
   limit_spare(group, now);
 }
@@ -40,11 +41,7 @@ void ServiceGroups::rebook(const Viewer& viewer, const Route& route, Time now) {
 void ServiceGroups::expect_back(const Viewer& viewer, Time now) {
   const bool keeps_room = viewer.reservation && !limits_.peers.empty() && !viewer.box.home;
   if (viewer.box.service_group == nullptr || !keeps_room) return;
-  group_of(viewer).ledger.expect_back(viewer.box.screen, now + kTimeToReboot);
-}
-
-void ServiceGroups::arrive(const Viewer& viewer) {
-  if (viewer.box.service_group != nullptr) group_of(viewer).ledger.arrive(viewer.box.screen);
+  group_of(viewer).ledger.expect_back(viewer, now + kTimeToReboot);
 }
 
 ServiceGroups::Judgement ServiceGroups::judge(const Viewer& viewer, Entry wanted, Priority priority,
@@ -54,13 +51,16 @@ ServiceGroups::Judgement ServiceGroups::judge(const Viewer& viewer, Entry wanted
   if (priority == Priority::kNewcomer && !has_heard_peers) return {Verdict::kNotYet, true};
   Group& group = group_of(viewer);
   const ServiceGroupShare before = share_of(group);
+  const Rate kept = group.ledger.absences().streams_of(viewer.box.screen);
+  const bool was_kept_a_stream = kept + kRounding >= wanted.reservation.stream;
   std::optional<Entry> held = group.ledger.exchange(viewer.id, std::move(wanted));
-  const ServiceGroupShare after = share_of(group);
+  ServiceGroupShare after = share_of(group);
+  after.absent -= kept;
   // A place on a crowd's stream is no place for a stream of one's own.
   const bool is_short = group.account.is_short(now);
   const bool leaves_crowd = after.in_crowds < before.in_crowds;
   const bool may_rejoin = viewer.box.hears_groups && !is_short;
-  const bool had_place = held ? !leaves_crowd || may_rejoin : !is_short;
+  const bool had_place = held ? !leaves_crowd || may_rejoin : was_kept_a_stream || !is_short;
   group.ledger.exchange(viewer.id, std::move(held));
   if (priority == Priority::kFailover && !had_place) priority = Priority::kControl;
   Verdict verdict = group.account.judge(before, after, priority, now);

@@ -21,7 +21,6 @@ class ServiceGroups {
   }
   // As in Reservations.
   void expect_back(const Viewer& viewer, Time now);
-  void arrive(const Viewer& viewer);
 
   // Of the viewer's holding `wanted` in place of what it holds. The viewer must be in a group.
   struct Judgement {

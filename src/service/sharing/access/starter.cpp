@@ -233,6 +233,7 @@ class Starter::Trial {
     Occupancy after = plant_.occupancy();
     after.streams += (scale - 1) * (after.streams - occupancy_.streams);
     after.exposure += (scale - 1) * (after.exposure - occupancy_.exposure);
+    after.absent -= plant_.reservations().absences().streams_of(viewer_.box.screen);
     plant_.reservations().restore(viewer_, held);
     reserves_more_ = held && reserved_at(after) > reserved_at(occupancy_);
     return plant_.hub().judge(occupancy_, after, priority, now_);
@@ -429,6 +430,7 @@ void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.since = now;
   count_place(viewer, 1);
   plant_.reservations().hold(viewer, mode, picture);
+  plant_.reservations().absences().end(viewer.box.screen);
   plant_.service_groups().book(viewer, viewer.route, now);
   // The servers need its place only to plan merges, and are told at the title's next regrouping.
   if (!viewer.reported && work_.is_rushed(now)) return;

@@ -81,8 +81,7 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
   viewer.picture = Phase::passing(title.timeline.time_of(command.frame), now);
   viewer.since = now;
   film.viewers.push_back(&viewer);
-  plant_.reservations().arrive(viewer, now);
-  plant_.service_groups().arrive(viewer);
+  plant_.reservations().hear_a_box(now);
   work_.count_request(now);
   agenda_.note(film, Cause::kStart, now);
 

@@ -1,0 +1,115 @@
+// The room that is kept for a screen between two of its sessions.
+#include "client/box/test_field.h"
+
+namespace kvod::box::test {
+namespace {
+
+// A pair of nodes, whose homes are all in one service group.
+class KeptRoom : public Field {
+ protected:
+  explicit KeptRoom(double streams = 20) {
+    const ServiceGroup street{
+        .name = "street", .subnets = {{0x0A040000, 16}}, .streams = from_streams(streams)};
+    for (int count = 0; count < 2; ++count) add_node("pair", 100, {street});
+    add_title(TitleId{8}, "small", 0.25);
+    add_title(TitleId{9}, "large", 2);
+    block_bytes = 1500;
+    run(3s);
+  }
+
+  void add_title(TitleId id, const std::string& name, double streams) {
+    directory.put({.id = id, .name = name, .timeline = kTimeline, .rate = from_streams(streams)});
+  }
+
+  Home& open(Options box, const std::string& title, FrameIndex frame) {
+    box.buffer = 16;
+    Home& home = homes.emplace_back(*this, std::move(box));
+    home.box.open(now, title, frame);
+    run(1500ms);
+    return home;
+  }
+
+  FrameIndex far_from_all() const { return 800 * static_cast<FrameIndex>(1 + homes.size()); }
+
+  // Returns how many were admitted.
+  int fill_with(const std::string& title) {
+    int admitted = 0;
+    while (!open(options(kFirst + homes.size() % 2), title, far_from_all()).refusal) ++admitted;
+    return admitted;
+  }
+
+  static constexpr std::size_t kFirst = 3;
+};
+
+TEST_F(KeptRoom, IsTheSilentBoxsOwnThoughOthersTakeLess) {
+  for (int count = 0; count < 10; ++count) open(options(kFirst), "film", far_from_all());
+  ASSERT_GT(fill_with("small"), 15);
+  run(30s);  // for the leases of repair to settle
+  fill_with("small");
+  for (int count = 0; count < 10; ++count) homes[count].stopped = true;
+  run(10s);
+  EXPECT_EQ(fill_with("film"), 0);
+}
+
+TEST_F(KeptRoom, OutlastsARefusedChangeOfFilm) {
+  ASSERT_GT(fill_with("film"), 10);
+  run(30s);
+  fill_with("film");
+  for (int count = 0; count < 6; ++count) {
+    homes[count].box.open(now, "large", 0);
+    run(2s);
+    EXPECT_EQ(homes[count].refusal, Refusal::kNoRoom) << count;
+    EXPECT_EQ(fill_with("film"), 0) << count;
+  }
+}
+
+TEST_F(KeptRoom, GoesToTheScreensNextFilm) {
+  add_title(TitleId{10}, "sequel", 1);
+  ASSERT_GT(fill_with("film"), 10);
+  homes[0].box.open(now, "sequel", 0);
+  for (int count = 1; count < 5; ++count) homes[count].box.open(now, "small", 800 * count);
+  run(3s);
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(homes[count].refusal, std::nullopt) << count;
+  EXPECT_GE(fill_with("film"), 2);
+}
+
+class KeptRoomInAWideStreet : public KeptRoom {
+ protected:
+  KeptRoomInAWideStreet() : KeptRoom(60) { block_bytes = 6000; }
+
+  void run_without_multicast(Duration length) {
+    for (const Time until = now + length; now < until; run(1ms)) {
+      for (Home& home : homes) home.groups.clear();
+    }
+  }
+};
+
+TEST_F(KeptRoomInAWideStreet, IsNotGivenToACrowdThatHasLostItsMulticast) {
+  std::deque<Options> loners;
+  for (int count = 0; count < 4; ++count) {
+    open(loners.emplace_back(options(kFirst)), "film", far_from_all());
+  }
+  for (FrameIndex count = 0; count < 70; ++count) {
+    const Home& home = watch(options(kFirst + count % 2), 10 * count);
+    run(400ms);
+    ASSERT_FALSE(home.refusal) << count;
+  }
+  run(10s);
+  run_without_multicast(12s);
+  ASSERT_GT(std::ranges::count_if(
+                homes, [this](const Home& home) { return home.frames.back().first < now - 2s; }),
+            5);
+  const std::size_t rebooted = homes.size();
+  for (std::size_t count = 0; count < loners.size(); ++count) {
+    homes[count].stopped = true;
+    loners[count].seed += 1000;
+    watch(loners[count], homes[count].frames.back().second);
+  }
+  run_without_multicast(5s);
+  for (std::size_t count = rebooted; count < homes.size(); ++count) {
+    EXPECT_FALSE(homes[count].frames.empty()) << count;
+  }
+}
+
+}  // namespace
+}  // namespace kvod::box::test
