@@ -143,6 +143,8 @@ class Observer {
   // A picture has been asked for, and for 1.5 s there has been neither one nor a gap. It comes once
   // for each wait, which ends with a picture, a pause or an interruption.
   virtual void waiting(Time /*now*/, FrameIndex /*frame*/) {}
+  // Nodes have served a start at this frame for 2 s more, and too little film has come.
+  virtual void failed_to_start(Time /*now*/, FrameIndex /*frame*/) {}
   virtual void interrupted(Time /*now*/) {}
   // The line loses this share of its packets, too many for a picture. The box rests it for a while.
   virtual void line_failed(Time /*now*/, double /*loss*/, Duration /*rest*/) {}

@@ -321,8 +321,11 @@ void Playback::follow_playout(Time now) {
   if (const auto* granted = waiting_.granted()) {
     if (can_start(now)) {
       take_effect(now, waiting_.take_granted());
-    } else if (granted == waiting_.newest() && now >= waiting_.granted_at() + kRenewal) {
-      start_over(now, granted->command);
+    } else if (granted == waiting_.newest()) {
+      if (waiting_.has_used_up(now, kRenewal)) {
+        observer_.failed_to_start(now, granted->command.frame);
+      }
+      if (now >= waiting_.granted_at() + kRenewal) start_over(now, granted->command);
     }
   }
   if (playout_.over() && waiting_.empty()) return reach_end(now);

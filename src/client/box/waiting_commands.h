@@ -22,6 +22,7 @@ class WaitingCommands {
     if (withheld()) entries_.pop_back();
     if (entries_.size() == kMaxEntries) entries_.erase(entries_.begin() + 1);
     entries_.push_back({command, number});
+    served_ = {};
     if (command.kind == CommandKind::kSeek) seek_ = command;
   }
   // The node is now asked for the one that was withheld.
@@ -41,10 +42,18 @@ class WaitingCommands {
     const auto entry =
         number == 0 ? entries_.end() : std::ranges::find(entries_, number, &Entry::number);
     if (granted() != nullptr && entry == entries_.begin()) return false;
+    if (granted_at_) served_ += now - *granted_at_;
     granted_at_.reset();
     if (entry == entries_.end()) return false;
+    if (entry != entries_.begin()) served_ = {};
     entries_.erase(entries_.begin(), entry);
     granted_at_ = now;
+    return true;
+  }
+  // True each time that nodes have served the granted one for this long, between them.
+  bool has_used_up(Time now, Duration length) {
+    if (served_ + (now - granted_at_.value()) < length) return false;
+    served_ = *granted_at_ - now;
     return true;
   }
   Entry take_granted() {
@@ -76,6 +85,7 @@ class WaitingCommands {
 
   std::vector<Entry> entries_;  // oldest first
   std::optional<Time> granted_at_;
+  Duration served_{};  // before that
   std::optional<Command> seek_;
 };
 

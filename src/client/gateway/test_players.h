@@ -314,6 +314,8 @@ class HlsPlayer final : public Player, settop::BlockStore {
     viewing_->tell(now_, notice);
   }
 
+  std::vector<hls::SegmentIndex> slates;
+
  private:
   static constexpr Seconds kHolds = 30;
 
@@ -323,7 +325,8 @@ class HlsPlayer final : public Player, settop::BlockStore {
   }
 
   void ask(hls::Request request, const std::function<void()>& then) {
-    reply_ = std::make_shared<hls::Request::Reply>([this, then](const hls::Answer& /*answer*/) {
+    reply_ = std::make_shared<hls::Request::Reply>([this, then](const hls::Answer& answer) {
+      if (answer.outcome == hls::Answer::Outcome::kGap) slates.push_back(next_);
       then();
       reply_.reset();
     });

@@ -147,6 +147,10 @@ void Narrator::waiting(Time, FrameIndex frame) {
   screen_.tell({Kind::kWaiting, "Waiting for the film at " + clock(frame), frame});
 }
 
+void Narrator::failed_to_start(Time, FrameIndex frame) {
+  if (store_) screen_.tell({Kind::kNoFilm, "No film came for " + clock(frame), frame});
+}
+
 void Narrator::interrupted(Time) {
   screen_.tell({Kind::kInterrupted, "No service; play goes on when it is back", shown_});
 }

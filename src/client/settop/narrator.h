@@ -33,6 +33,7 @@ class Narrator final : public box::Observer {
   void stalled(Time now, FrameIndex frame, Duration held) override;
   void line_failed(Time now, double loss, Duration rest) override;
   void waiting(Time now, FrameIndex frame) override;
+  void failed_to_start(Time now, FrameIndex frame) override;
   void interrupted(Time now) override;
   void saving(Time now, std::uint64_t id, FrameIndex frame, box::SaveKind kind) override;
   void saved(Time now, std::uint64_t id) override;

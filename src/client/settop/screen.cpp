@@ -14,6 +14,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Notice::Kind, {{Notice::Kind::kAdmitted, "admitted"
                                             {Notice::Kind::kStall, "stall"},
                                             {Notice::Kind::kWaiting, "waiting"},
                                             {Notice::Kind::kResized, "resized"},
+                                            {Notice::Kind::kNoFilm, "no_film"},
                                             {Notice::Kind::kInterrupted, "interrupted"},
                                             {Notice::Kind::kSaved, "saved"},
                                             {Notice::Kind::kBookmarked, "bookmarked"},

@@ -29,6 +29,7 @@ struct Notice {
     kEnded,  // a box that waits at the film's end has got there
     kWaiting,
     kResized,  // the programme's end has been moved or recorded
+    kNoFilm,   // for a start that was granted; only the owner of a BlockStore is told
   };
   struct Live {
     FrameIndex edge = 0;  // moves on at normal speed, also beyond the end

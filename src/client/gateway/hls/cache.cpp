@@ -41,10 +41,16 @@ Cache::Ref Cache::put(const Title& title, BlockIndex block, ByteView plaintext) 
   if (!made) return nullptr;
   {
     const std::scoped_lock lock(mutex_);
+    if (!encodings_.contains(title.id)) forget_idle_encodings();
     encodings_[title.id] = made->encoding;
     encodings_[title.edition_id()].sounds = made->encoding.sounds;
   }
   return keep(packages_, Name{title.id, block}, std::move(*made));
+}
+
+void Cache::forget_idle_encodings() {
+  if (encodings_.size() < kMostIdleEncodings) return;
+  std::erase_if(encodings_, [this](const auto& each) { return !next_on_shelf(each.first, 0); });
 }
 
 Cache::Ref Cache::find(TitleId title, BlockIndex block) const {
@@ -72,6 +78,10 @@ Cache::Ref Cache::reuse(TitleId title, BlockIndex block) {
 
 std::optional<BlockIndex> Cache::next_held(TitleId title, BlockIndex from) const {
   const std::scoped_lock lock(mutex_);
+  return next_on_shelf(title, from);
+}
+
+std::optional<BlockIndex> Cache::next_on_shelf(TitleId title, BlockIndex from) const {
   const auto next = packages_.lower_bound({title, from});
   if (next == packages_.end() || next->first.first != title) return std::nullopt;
   return next->first.second;

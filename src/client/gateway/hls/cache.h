@@ -22,6 +22,9 @@ class Cache {
     std::uint64_t reused = 0;  // a box brought a block that was here already
   };
 
+  // A title's formats outlast its packages, since a viewer who has none may need a slate.
+  static constexpr std::size_t kMostIdleEncodings = 4096;
+
   explicit Cache(std::size_t newest_bytes) : most_newest_bytes_(newest_bytes) {}
   ~Cache() { newest_.clear(); }
 
@@ -55,6 +58,9 @@ class Cache {
   Ref keep(Shelf<Label>& shelf, const Label& name, Package made);
   template <typename Label>
   Ref find(const Shelf<Label>& shelf, const Label& name) const;
+  // These two need the lock.
+  std::optional<BlockIndex> next_on_shelf(TitleId title, BlockIndex from) const;
+  void forget_idle_encodings();
 
   const std::size_t most_newest_bytes_;
   mutable std::mutex mutex_;

@@ -7,6 +7,10 @@ using Button = settop::Press::Button;
 
 constexpr Duration kRepairTime = std::chrono::seconds(2);
 constexpr Seconds kFirstBurst = 4;  // of film, which follows a jump at once
+// A box that fails to start has asked for this much. It is more than the wait, so slates keep pace.
+constexpr Seconds kTriedAtAStart = 2.5;
+// Slates move the viewer's place, so a longer run of them is taken for an outage.
+constexpr Seconds kLongestGap = 30;
 
 // Each pause costs a split and a merge, so a player that fetches in fits is allowed for.
 constexpr Seconds kPauseAhead = 10;
@@ -22,16 +26,15 @@ constexpr Seconds kLeastGain = 1;
 Steering::Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cache)
     : asset_(title.id), timeline_(title.timeline), deck_(deck), cache_(cache), clock_(frame) {}
 
-void Steering::arrived(Time now, TitleId asset, BlockIndex block, Cache::Ref package) {
-  held_[asset].try_emplace(block, Held{std::move(package), now});
-  if (asset != asset_) return;
-  received_.insert(block);
-  const bool follows = follows_soon(block, timeline_.block_of(clock_));
-  if (jumping_ && follows && !passed_over_at_) passed_over_at_ = now;
+void Steering::arrived(TitleId asset, BlockIndex block, Cache::Ref package) {
+  held_[asset][block] = std::move(package);
+  if (asset == asset_) received_.insert(block);
 }
 
 void Steering::presented(FrameIndex frame) {
-  if (!jumping_) clock_ = frame;
+  if (jumping_) return;
+  clock_ = frame;
+  dry_from_.reset();
 }
 
 // A jump that a pause has cut short takes effect too, but with no film.
@@ -39,38 +42,65 @@ void Steering::started_at(FrameIndex frame) {
   if (frame == clock_ && received_.contains(timeline_.block_of(frame))) jumping_ = false;
 }
 
-// The box has waited as long as a viewer may. If it has no later film either, this is an outage,
-// and the block will be asked for again.
+// The box has waited as long as a viewer may. If it has no later film either, this may be an
+// outage, and the block will be asked for again.
 void Steering::passed_over(Time now, FrameIndex first, FrameIndex count) {
-  presented(std::min(first + count, timeline_.extent.last()));
   const BlockIndex block = timeline_.block_of(first);
-  const auto& held = held_[asset_];
-  const auto next = held.upper_bound(block);
-  const bool overtaken = next != held.end() && follows_soon(next->first, block);
+  if (!jumping_) {
+    clock_ = std::min(first + count, timeline_.extent.last());
+    dry_from_ = dry_from_.value_or(block);
+  }
+  if (film_soon_after(block) || block == timeline_.blocks() - 1) give_up(now, block, block + 1);
+}
+
+// A node grants no start while it has no server for it, or no room. So this is no outage, unless
+// one began just then, which a second failure rules out.
+void Steering::failed_to_start(Time now, FrameIndex frame) {
+  BlockIndex block = timeline_.block_of(frame);
+  if (block != timeline_.block_of(clock_)) return;
+  stuck_at_ = block;
+  while (received_.contains(block)) ++block;
+  if (const auto next = film_soon_after(block)) {
+    give_up(now, block, *next);
+  } else if (!dry_from_) {
+    dry_from_ = block;
+  } else if (timeline_.start_of(block) < timeline_.start_of(*dry_from_) + kLongestGap) {
+    give_up(now, block, block + timeline_.block_from(kTriedAtAStart));
+  }
+}
+
+void Steering::give_up(Time now, BlockIndex first, BlockIndex end) {
   std::erase_if(given_up_, [now](const auto& each) { return now >= each.second; });
-  if (overtaken || block == timeline_.blocks() - 1) given_up_[block] = now + kRepairTime;
+  for (; first < end; ++first) given_up_[first] = now + kRepairTime;
 }
 
 Cache::Ref Steering::find(TitleId asset, BlockIndex block) const {
   if (const auto blocks = held_.find(asset); blocks != held_.end()) {
     const auto held = blocks->second.find(block);
-    if (held != blocks->second.end()) return held->second.package;
+    if (held != blocks->second.end()) return held->second;
   }
   return cache_.find(asset, block);
 }
 
-bool Steering::follows_soon(BlockIndex later, BlockIndex block) const {
-  return later > block && timeline_.start_of(later - 1 - block) < kFirstBurst;
+std::optional<BlockIndex> Steering::film_soon_after(BlockIndex block) {
+  const auto& held = held_[asset_];
+  const auto next = held.upper_bound(block);
+  if (next == held.end() || timeline_.start_of(next->first - 1 - block) >= kFirstBurst) return {};
+  return next->first;
 }
 
 void Steering::jump(BlockIndex block) {
+  dry_from_.reset();
+  move_to(block);
+}
+
+void Steering::move_to(BlockIndex block) {
   block = std::min(block, timeline_.block_from(furthest_));
-  went_back_ = block < timeline_.block_of(clock_);
   clock_ = timeline_.first_frame(block);
   gained_ = 0;
   jumping_ = true;
   paused_ = false;
-  passed_over_at_.reset();
+  stuck_at_.reset();
   deck_.press({Button::kJump, static_cast<double>(clock_)});
 }
 
@@ -80,27 +110,24 @@ void Steering::switch_to(TitleId asset, BlockIndex block) {
   given_up_.clear();
   deck_.call(Deck::SwitchTo{asset});
   jump(block);
-  went_back_ = true;  // the box may have left this asset only a moment ago, at a later place
 }
 
-void Steering::bring(Time now, BlockIndex block, Seconds reach) {
-  // The cache has dropped it since the box had it, or the box has gone by without it. Or the jump
-  // may be waiting its turn, which a second one, with no film on its way, will show.
-  if (!find(asset_, block) && (received_.contains(block) || block < timeline_.block_of(clock_) ||
-                               (went_back_ && is_passed_over(now, block)))) {
+void Steering::bring(BlockIndex block, Seconds reach) {
+  // The cache has dropped it since the box had it, or the box has gone by without it.
+  if (!find(asset_, block) && (received_.contains(block) || block < timeline_.block_of(clock_))) {
     set_paused(true);
     deck_.call(Deck::Signal::kDiscardFilm);
     received_ = {};
-    jump(block);
+    move_to(block);
   } else if (std::min(timeline_.start_of(block), furthest_) > clock() + reach ||
              is_stuck_before(block)) {
-    jump(block);
+    move_to(block);
   } else {
     set_paused(false);
   }
 }
 
-// A box that jumps to a lost block knows it for a gap only by the film that follows.
+// A box that jumps to a lost block is slow to give it up, unless film follows.
 void Steering::hurry(BlockIndex block) {
   const Seconds gain = timeline_.start_of(block) - clock();
   const Seconds in_all = gained_ + gain;
@@ -113,19 +140,12 @@ void Steering::hurry(BlockIndex block) {
 
 bool Steering::is_gap(Time now, BlockIndex block) const {
   const auto lost = given_up_.find(block);
-  return (lost != given_up_.end() && now < lost->second) ||
-         (!went_back_ && is_passed_over(now, block));
-}
-
-bool Steering::is_passed_over(Time now, BlockIndex block) const {
-  return jumping_ && block == timeline_.block_of(clock_) && passed_over_at_ &&
-         now >= *passed_over_at_ + kRepairTime && !find(asset_, block);
+  return lost != given_up_.end() && now < lost->second;
 }
 
 // A box cannot start at a gap, so it would never play on to the block.
 bool Steering::is_stuck_before(BlockIndex block) const {
-  const BlockIndex target = timeline_.block_of(clock_);
-  return jumping_ && passed_over_at_ && target < block && !received_.contains(target);
+  return stuck_at_ == timeline_.block_of(clock_) && *stuck_at_ < block;
 }
 
 void Steering::idle(Seconds asked_until) {

@@ -16,10 +16,11 @@ class Steering {
   Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cache);
 
   // From the box.
-  void arrived(Time now, TitleId asset, BlockIndex block, Cache::Ref package);
+  void arrived(TitleId asset, BlockIndex block, Cache::Ref package);
   void presented(FrameIndex frame);
   void started_at(FrameIndex frame);
   void passed_over(Time now, FrameIndex first, FrameIndex count);
+  void failed_to_start(Time now, FrameIndex frame);
 
   Seconds clock() const { return timeline_.time_of(clock_); }
   TitleId asset() const { return asset_; }  // that the box brings
@@ -30,12 +31,11 @@ class Steering {
   // Beyond its live edge a box would start elsewhere than it was told. It plays on to there.
   void jump_no_further_than(Seconds position) { furthest_ = position; }
   // Sees to it that the block comes within `reach` seconds of play.
-  void bring(Time now, BlockIndex block, Seconds reach);
+  void bring(BlockIndex block, Seconds reach);
   // Jumps to the block if that is the next to come, so that it comes at once. After each other jump
   // it gains only a player's usual buffer that way.
   void hurry(BlockIndex block);
-  // Whether the box has played past the block, or waited 2 s to start there, with only the film
-  // after it.
+  // Whether the box has just tried for the block in vain, and not because of an outage.
   bool is_gap(Time now, BlockIndex block) const;
   // With nothing to bring: plays on unless the box is far past what the player has asked for.
   void idle(Seconds asked_until);
@@ -43,13 +43,9 @@ class Steering {
   void release_before(BlockIndex block);
 
  private:
-  struct Held {
-    Cache::Ref package;
-    Time since;
-  };
-
-  bool follows_soon(BlockIndex later, BlockIndex block) const;
-  bool is_passed_over(Time now, BlockIndex block) const;
+  void move_to(BlockIndex block);
+  std::optional<BlockIndex> film_soon_after(BlockIndex block);
+  void give_up(Time now, BlockIndex first, BlockIndex end);
   bool is_stuck_before(BlockIndex block) const;
   void set_paused(bool paused);
 
@@ -62,13 +58,13 @@ class Steering {
   Seconds furthest_ = std::numeric_limits<Seconds>::infinity();
   Seconds gained_ = 0;  // by hurrying, since the last other jump
   bool jumping_ = false;
-  bool went_back_ = false;  // so later film may only have been on its way
   bool paused_ = false;
-  std::optional<Time> passed_over_at_;   // the target of the jump
-  std::map<BlockIndex, Time> given_up_;  // in play, and when it is worth asking again
+  std::optional<BlockIndex> stuck_at_;   // where the last start failed
+  std::optional<BlockIndex> dry_from_;   // where film first failed to come, with no play since
+  std::map<BlockIndex, Time> given_up_;  // and when it is worth asking again
   BlockSet received_;                    // the box may believe that it still has these
   // By asset, until the player has taken them.
-  std::map<TitleId, absl::btree_map<BlockIndex, Held>> held_;
+  std::map<TitleId, absl::btree_map<BlockIndex, Cache::Ref>> held_;
 };
 
 }  // namespace kvod::gateway::hls

@@ -136,7 +136,10 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
       if (lost.contains(block) || !has.insert(block).second) continue;
       viewing.arrived(now, film.id, block, cache.put(film, block, any_block()));
     }
-    if (starting && !has.contains(at)) return;
+    if (starting && !has.contains(at)) {
+      if (++tries_ % 5 == 0) box_says({.kind = Kind::kNoFilm, .frame = at * FrameIndex{5}});
+      return;
+    }
     if (std::exchange(starting, false)) {
       box_says({.kind = Kind::kPlaying, .frame = at * FrameIndex{5}});
     }
@@ -159,6 +162,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
     if (paused && std::exchange(starting, false)) seek_cut_short_ = at * FrameIndex{5};
     if (press.button != Button::kJump) return;
     ++jumps;
+    tries_ = 0;
     starting = true;
     at = static_cast<BlockIndex>(press.amount) / 5;
   }
@@ -188,6 +192,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void obey(box::CloseReason reason) { closed = closed.value_or(reason); }  // as in the record
 
   std::optional<FrameIndex> seek_cut_short_;  // by a pause, so it takes effect with no film
+  int tries_ = 0;                             // to start, since the last jump
 };
 
 }  // namespace kvod::gateway::hls::viewing_test

@@ -162,6 +162,8 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
     steering_->started_at(notice.frame);
   } else if (notice.kind == kGap) {
     steering_->passed_over(now, notice.frame, notice.count);
+  } else if (notice.kind == kNoFilm) {
+    steering_->failed_to_start(now, notice.frame);
   }
   advance(now);
 }
@@ -180,7 +182,7 @@ void Viewing::arrived(Time now, TitleId title, BlockIndex block, Cache::Ref pack
     return refuse_all(
         last_word_.emplace(Answer{Outcome::kNotFound, "this title is not real video"}));
   }
-  steering_->arrived(now, title, block, std::move(package));
+  steering_->arrived(title, block, std::move(package));
   progress_at_ = now;
   advance(now);
 }
@@ -215,7 +217,7 @@ void Viewing::admit(Time now, FrameIndex frame) {
   tracker_.emplace(now, title_.timeline, frame, session_);
   for (const auto& [block, package] : std::exchange(borrowed_, {})) {
     if (package == cache_.find(title_.id, block)) {
-      steering_->arrived(now, title_.id, block, package);
+      steering_->arrived(title_.id, block, package);
     }
   }
 }
@@ -307,6 +309,10 @@ std::optional<Answer> Viewing::header(Time now, Waiting& waiting) {
   const Cache::Ref any = cache_.find(asset.id, cache_.next_held(asset.id, 0).value_or(0));
   if (!any) {
     resource.segment = segments_->at(steering_->clock());
+    while (resource.segment + 1 < recorded(now) &&
+           steering_->is_gap(now, blocks_of(resource).first)) {
+      ++resource.segment;
+    }
     return std::nullopt;
   }
   if (!cmaf::knows_format(known, resource.rendition) && !title_.timeline.extent.live_since) {
@@ -540,7 +546,7 @@ void Viewing::steer(Time now) {
   const BlockIndex block = first_missing(resource).value_or(blocks_of(resource).first);
   // A player that chooses among variants takes any wait for a slow line, until its buffer is full.
   if (!variants_.empty() && resource.kind == Kind::kSegment) steering_->hurry(block);
-  steering_->bring(now, block, reach);
+  steering_->bring(block, reach);
 }
 
 }  // namespace kvod::gateway::hls

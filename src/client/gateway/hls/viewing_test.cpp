@@ -253,5 +253,28 @@ TEST_F(HlsViewing, SilenceThatWasGivenGetsItsSlateThoughTheFilmHasComeSince) {
   EXPECT_EQ(fetch(10, 11), Outcome::kGap);
 }
 
+TEST_F(HlsViewing, AHeaderIsMadeFromTheFilmAfterARunOfLostBlocks) {
+  get({});
+  for (BlockIndex block = 200; block < 216; ++block) lost.insert(block);
+  leave_open(100, 0);
+  patience = 15s;
+  const Resource header{.kind = Resource::Kind::kHeader, .form = Form::mp4_of(film)};
+  EXPECT_TRUE(get(header));
+}
+
+TEST(HlsCache, ForgetsTheFormatsOnlyOfTitlesThatItHoldsNothingOf) {
+  Cache cache(0);
+  media::ts::Muxer muxer({});
+  muxer.write_picture(9000, 0, Bytes{0, 0, 0, 1, 0x65, 1});
+  const Bytes block = media::Frames::pack(std::array{muxer.take()});
+  const auto numbered = [](std::uint32_t id) { return Title{TitleId{id}, "film", kFilm.timeline}; };
+  const Cache::Ref held = cache.put(numbered(1), 0, block);
+  for (std::uint32_t id = 2; id < Cache::kMostIdleEncodings + 2; ++id) {
+    cache.put(numbered(id), 0, block);
+  }
+  EXPECT_EQ(cache.encoding_of(numbered(1)).decoded_early, 9000);
+  EXPECT_EQ(cache.encoding_of(numbered(2)).decoded_early, 0);
+}
+
 }  // namespace
 }  // namespace kvod::gateway::hls::viewing_test

@@ -1,0 +1,28 @@
+# A run of lost blocks hung an HLS or DASH player
+
+**Found by:** A model, as tester, who saw one request wait 31 s with four blocks lost. Repeating it showed worse.
+
+**Cause.** The gateway told a gap from an outage only by film that followed the missing block. None follows within reach in a long run,
+or at the film's end. And it looked for that only after its own jumps, so a viewing that opened at one lost block never began.
+
+**Fix.** The box says when nodes have served a start for 2 s and too little film has come. A node with no server or no room grants no start,
+so that is no outage. With later film in hand, the blocks before it are given up. With none, a second failure gives up 2.5 s, and the box tries beyond.
+This replaces the gateway's guesses at whether a jump was still waiting its turn.
+
+Seconds from when the first lost segment was due to its slate, on real processes, one run each:
+
+| Blocks that the firewall drops | Before | After |
+|---|---|---|
+| 4, in play | 1.8 | 4.3. It is 1.8 when later film happens to be in hand |
+| 12 or 40, in play | None in 37 | 4.3, and the rest at the speed of play |
+| The last 6 | None in 37 | 4.3 |
+| 1, 4 or 12, at the opening | None in 40 | 4.1 |
+
+**Test.** `HlsGaps.*`, on real boxes in virtual time. Four of its five failed before.
+
+**What failed.** The first cure spoke when one node's grant was 2 s old. A starving box goes to a peer before that, so slates took up to 22 s; the time is now added up over nodes.
+The second took any new block for the end of the trouble, and other viewers' blocks kept arriving. Only play ends it now.
+
+**Cost.** A line that passes messages and no film now costs slates where the player used to wait. Slates move the saved place, so after 30 s of film the player waits, as in an outage.
+
+With this, the cache's list of titles' formats got a bound (`HlsCache.*`).
