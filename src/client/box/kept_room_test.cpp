@@ -1,4 +1,6 @@
 // The room that is kept for a screen between two of its sessions.
+#include <ranges>
+
 #include "client/box/test_field.h"
 
 namespace kvod::box::test {
@@ -77,6 +79,14 @@ class KeptRoomInAWideStreet : public KeptRoom {
  protected:
   KeptRoomInAWideStreet() : KeptRoom(60) { block_bytes = 6000; }
 
+  void gather_crowd() {
+    for (FrameIndex count = 0; count < 70; ++count) {
+      const Home& home = watch(options(kFirst + count % 2), 10 * count);
+      run(400ms);
+      ASSERT_FALSE(home.refusal) << count;
+    }
+  }
+
   void run_without_multicast(Duration length) {
     for (const Time until = now + length; now < until; run(1ms)) {
       for (Home& home : homes) home.groups.clear();
@@ -89,11 +99,7 @@ TEST_F(KeptRoomInAWideStreet, IsNotGivenToACrowdThatHasLostItsMulticast) {
   for (int count = 0; count < 4; ++count) {
     open(loners.emplace_back(options(kFirst)), "film", far_from_all());
   }
-  for (FrameIndex count = 0; count < 70; ++count) {
-    const Home& home = watch(options(kFirst + count % 2), 10 * count);
-    run(400ms);
-    ASSERT_FALSE(home.refusal) << count;
-  }
+  gather_crowd();
   run(10s);
   run_without_multicast(12s);
   ASSERT_GT(std::ranges::count_if(
@@ -108,6 +114,24 @@ TEST_F(KeptRoomInAWideStreet, IsNotGivenToACrowdThatHasLostItsMulticast) {
   run_without_multicast(5s);
   for (std::size_t count = rebooted; count < homes.size(); ++count) {
     EXPECT_FALSE(homes[count].frames.empty()) << count;
+  }
+}
+
+TEST_F(KeptRoomInAWideStreet, LetsACrowdThatHasPausedPlayAgainIfItsStreamsFit) {
+  gather_crowd();
+  for (Home& home : homes) home.box.pause(now);
+  run(20s);
+  const std::size_t crowd = homes.size();
+  fill_with("film");
+  for (Home& home : homes | std::views::take(crowd)) {
+    home.box.play(now);
+    run(1100ms);
+  }
+  run(5s);
+  for (const Home& home : homes) {
+    if (home.refusal) continue;
+    EXPECT_GT(home.frames.back().first, now - 1s);
+    EXPECT_TRUE(home.unharmed());
   }
 }
 

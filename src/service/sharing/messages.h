@@ -109,13 +109,14 @@ struct ForPeers {
 struct ServiceGroupShare {
   ServiceGroupId group{};
   Rate leased;
-  Rate booked;     // that and what paused viewers will want back, or their reservations if more
-  Rate in_crowds;  // the streams that crowds would take more if they scattered,
-  Rate spread;     // or if the node failed and they landed on all its peers
-  Rate absent;     // kept for boxes that have fallen silent
-  Rate guests;     // the reservations of other nodes' viewers
-  Rate claimed;    // what the node is about to take of the group's last room
-  Rate turn;       // for a start that is more than the node's part of the spare
+  Rate paused;               // what paused viewers will want back
+  Rate booked;               // those two, or the viewers' reservations if more
+  Rate in_crowds;            // the streams that crowds would take more if they scattered,
+  Rate spread;               // or if the node failed and they landed on all its peers
+  Rate absent;               // kept for boxes that have fallen silent
+  Rate guests;               // the reservations of other nodes' viewers
+  Rate claimed;              // what the node is about to take of the group's last room
+  Rate turn;                 // for a start that is more than the node's part of the spare
   std::uint32_t ticket = 0;  // that start's place among the nodes'; 0: there is none
   Rate starting;
   bool is_short = false;  // it has lately found no room for a viewer who was admitted

@@ -96,12 +96,13 @@ std::optional<sharing::ServiceGroupReport> report_of(const wire::link::ServiceGr
   sharing::ServiceGroupReport out{.node = AccessId{in.node()}};
   for (const auto peer : in.peers()) out.peers.push_back(AccessId{peer});
   for (const auto& share : in.shares()) {
-    const std::array amounts{share.leased(),  share.booked(), share.in_crowds(),
-                             share.spread(),  share.absent(), share.guests(),
-                             share.claimed(), share.turn(),   share.starting()};
+    const std::array amounts{share.leased(), share.paused(),  share.booked(), share.in_crowds(),
+                             share.spread(), share.absent(),  share.guests(), share.claimed(),
+                             share.turn(),   share.starting()};
     if (!std::ranges::all_of(amounts, is_amount)) return {};
     out.shares.push_back({.group = ServiceGroupId{share.group()},
                           .leased = from_streams(share.leased()),
+                          .paused = from_streams(share.paused()),
                           .booked = from_streams(share.booked()),
                           .in_crowds = from_streams(share.in_crowds()),
                           .spread = from_streams(share.spread()),
@@ -177,6 +178,7 @@ struct Encoder {
       auto& out = *report.add_shares();
       out.set_group(raw(share.group));
       out.set_leased(on_wire(share.leased));
+      out.set_paused(on_wire(share.paused));
       out.set_booked(on_wire(share.booked));
       out.set_in_crowds(on_wire(share.in_crowds));
       out.set_spread(on_wire(share.spread));

@@ -67,6 +67,12 @@ Rate ServiceGroupAccount::unleased(const Share& own) const {
   return budget_ - headroom_of(budget_) / 2 - leased;
 }
 
+Rate ServiceGroupAccount::unused(const Share& own) const {
+  Rate paused = own.paused;
+  for (const auto& [id, peer] : peers_) paused += peer.share.paused;
+  return unleased(own) - headroom_of(budget_) / 2 - paused;
+}
+
 Rate ServiceGroupAccount::beside_starts(const Share& own) const {
   Rate starting = own.starting;
   for (const auto& [id, peer] : peers_) starting += peer.share.starting;
@@ -116,20 +122,31 @@ std::optional<Rate> ServiceGroupAccount::ask_turn(const Share& own, Rate title,
 }
 
 auto ServiceGroupAccount::judge(const Share& before, const Share& after, Priority priority,
-                                Time now) -> Verdict {
+                                Picture picture, Time now) -> Verdict {
   // A failure's viewer has its place in the group already, on some peer's last report.
   if (priority == Priority::kFailover) {
     return after.leased <= std::max(budget_, before.leased) ? Verdict::kFits : Verdict::kFull;
   }
-  const Rate left = slack(after, priority);
-  const Rate needed = slack(before, priority) - left;
+  // Viewers who are seconds apart reserve a stream each, though they share. A still picture must
+  // not wait for that, so the reservations may pass the budget, and the leases are then what
+  // counts.
+  const bool is_overbooked = priority == Priority::kControl && slack(after, priority) < Rate{};
+  const auto room = [&](const Share& own) {
+    return is_overbooked && picture == Picture::kStandsStill ? unused(own) : slack(own, priority);
+  };
+  if (slack(before, priority) - slack(after, priority) < kNothing) {
+    const bool overfills = after.leased > before.leased + kNothing && unleased(after) < Rate{};
+    return is_overbooked && overfills ? Verdict::kFull : Verdict::kFits;
+  }
+  const Rate left = room(after);
+  const Rate needed = room(before) - left;
   if (needed < kNothing) return Verdict::kFits;
   // In a shortage, all that is freed is taken at once, and none of it comes back.
   const bool spares_the_silent = priority == Priority::kControl && is_short(now);
   if (left < (spares_the_silent ? silent(after) : Rate{})) return Verdict::kFull;
   const bool waits = awaits_starts(before, after);
   if (limits_.peers.empty()) return waits ? Verdict::kNotYet : Verdict::kFits;
-  const Rate at_last_report = slack(told_, priority);
+  const Rate at_last_report = room(told_);
   const Rate ration =
       HubAccount::part_among(limits_.peers.size()) *
       (std::min(at_last_report, beside_starts(told_)) - claimed_before(kAfterAllNodes));

@@ -26,7 +26,9 @@ class ServiceGroupAccount {
   // This node's part of what no node has leased, for starts and for catching up.
   Rate spare(const Share& own) const;
   // Of a change to this node's share. One that takes nothing more always fits.
-  Verdict judge(const Share& before, const Share& after, Priority priority, Time now);
+  enum class Picture : std::uint8_t { kMoves, kStandsStill };  // while the change waits
+  Verdict judge(const Share& before, const Share& after, Priority priority, Picture picture,
+                Time now);
   // An admitted viewer has no film for lack of room, as when a crowd has lost its multicast.
   void note_shortage(Time now) { short_until_ = now + HubAccount::kSilentAfter; }
   // At any node. A box that moves may then have had no place where it was.
@@ -67,6 +69,8 @@ class ServiceGroupAccount {
 
   Rate silent(const Share& own) const;
   Rate unleased(const Share& own) const;
+  // What controls could take if nothing were reserved but the shares of paused viewers.
+  Rate unused(const Share& own) const;
   // What a new lease may take while the starts that have begun go on.
   Rate beside_starts(const Share& own) const;
   Verdict judge_last_room(Rate needed, Rate left, Time now);

@@ -93,6 +93,7 @@ ByteCount ServiceGroupLedger::arrears(const Streams& transport) const {
 ServiceGroupShare ServiceGroupLedger::share(std::size_t peers) const {
   const auto further_peers = static_cast<double>(std::max<std::size_t>(peers, 1) - 1);
   return {.leased = leased_.value(),
+          .paused = paused_.value(),
           .booked = std::max(leased_.value() + paused_.value(), reserved_.value()),
           .in_crowds = in_crowds_.value(),
           .spread = std::min(in_crowds_.value(), further_peers * crowd_streams_.value()),

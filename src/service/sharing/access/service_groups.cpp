@@ -63,7 +63,9 @@ ServiceGroups::Judgement ServiceGroups::judge(const Viewer& viewer, Entry wanted
   const bool had_place = held ? !leaves_crowd || may_rejoin : was_kept_a_stream || !is_short;
   group.ledger.exchange(viewer.id, std::move(held));
   if (priority == Priority::kFailover && !had_place) priority = Priority::kControl;
-  Verdict verdict = group.account.judge(before, after, priority, now);
+  using enum ServiceGroupAccount::Picture;
+  Verdict verdict = group.account.judge(before, after, priority,
+                                        viewer.request->still ? kStandsStill : kMoves, now);
   const bool reboots = viewer.request->priority == Priority::kFailover && !viewer.restores_film();
   if (verdict == Verdict::kFits && reboots && group.account.awaits_starts(before, after)) {
     verdict = Verdict::kNotYet;
