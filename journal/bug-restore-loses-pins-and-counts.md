@@ -9,6 +9,6 @@
 **Fix.** A node puts the value back as soon as it misses it. That alone, which we wrote first, leaves ten seconds in which a command can come first.
 So the value also says when it was begun. A node that finds one begun later than its own merges the two.
 
-**What it leaves.** An `unpin` in those ten seconds finds no pin, and the pin then comes back.
+**What it leaves.** An `unpin` in those ten seconds found no pin, and the pin then came back. [That was cured later](bug-unpin-after-a-restore-was-undone.md).
 
 **Test.** `Limits.TheMostCountsAndPinsComeBackAfterALossEvenIfSomebodyPinsFirst`.

@@ -58,6 +58,13 @@ def site(tmp_path):
         yield cluster
 
 
+def test_a_title_with_renditions_counts_as_one(site):
+    site.ingest("testsrc2", "--replace", "--renditions", "144p:300")
+    site.pin()
+    assert len(site.tracks()) == 2
+    assert site.flash()["titles"] == 1
+
+
 def test_a_pinned_title_is_written_kept_over_a_restart_and_replaced_when_damaged(site):
     assert "no title" in site.kvod("flash", "pin", "film-3", expect=1).stderr
     from_servers = site.watch()

@@ -68,6 +68,28 @@ def test_a_server_is_removed_once_every_film_has_three_copies_without_it(cluster
         title["servers"] for title in cluster.json("titles")["titles"] if title["name"] == TITLE))
 
 
+def test_status_fails_while_a_title_is_lost_with_a_server_that_the_file_no_longer_has(tmp_path):
+    with Cluster(tmp_path, "--servers", 3) as cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 1))
+    settings = cluster.file.read_text().replace("gone_after_s = 600", "gone_after_s = 8")
+    cluster.file.write_text(settings)
+    cluster.start()
+    with cluster:
+        cluster.wait_until_healthy()
+        cluster.signal("server:2", signal.SIGSTOP)
+        try:
+            for copy in list(tmp_path.glob("server-[01]/*.asset")):
+                copy.unlink()
+            head, _, tail = settings.rpartition("[[server]]")
+            smaller = tmp_path / "smaller.toml"
+            smaller.write_text(head + tail[tail.index("[["):])
+            wait_until(lambda: cluster.json("titles")["titles"][0]["lost"])
+            status = cluster.kvod("status", "--cluster", smaller, expect=1)
+            assert "no server has a whole copy" in status.stdout
+        finally:
+            cluster.signal("server:2", signal.SIGCONT)
+
+
 def test_a_store_member_moves_while_viewers_save(cluster):
     cluster.wait_until_healthy()
     viewer = Watcher(cluster, 3, Path(os.devnull))

@@ -188,5 +188,21 @@ TEST_F(Limits, TheMostCountsAndPinsComeBackAfterALossEvenIfSomebodyPinsFirst) {
   EXPECT_TRUE(stored() == expected);
 }
 
+TEST_F(Limits, TheMostUnpinsJustAfterALossAreNotUndone) {
+  const auto set_all = [](bool is_pinned) {
+    return [is_pinned](flash::Popularity& popularity) {
+      for (std::uint64_t id = 1; id <= flash::Popularity::kMostUnpinned + 1; ++id) {
+        popularity.set_pinned(TitleId{id}, is_pinned);
+      }
+    };
+  };
+  flash::StoredPopularity node(store_.config(), kPatience);
+  node.amend(set_all(true));
+  node.read();
+  client_.commit({erase(one_key(keys::kPopularity))});
+  flash::StoredPopularity(store_.config(), kPatience).amend(set_all(false));
+  EXPECT_EQ(node.read()->pinned, std::set{TitleId{1}});
+}
+
 }  // namespace
 }  // namespace kvod::store

@@ -47,7 +47,7 @@ void add_status(CLI::App& app) {
   const Command command(app, "status",
                         "Show every node's health and load; exit 1 if one is unwell");
   command.app->callback([=] {
-    const Json survey = upkeep::survey(command.load_cluster());
+    const Json survey = upkeep::survey_with_titles(command.load_cluster());
     command.conclude(survey, upkeep::survey_text(survey), survey["healthy"]);
   });
 }

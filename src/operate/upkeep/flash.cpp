@@ -45,8 +45,7 @@ void set_pinned(const cluster::Cluster& cluster, const std::string& name, bool p
   if (title == nullptr) throw Error("there is no title \"{}\"", name);
   flash::StoredPopularity(cluster::store_config(cluster), kStorePatience)
       .amend([&](flash::Popularity& popularity) {
-        popularity.pinned.erase(title->viewings_id());
-        if (pinned) popularity.pinned.insert(title->viewings_id());
+        popularity.set_pinned(title->viewings_id(), pinned);
       });
 }
 

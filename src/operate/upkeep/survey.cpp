@@ -8,6 +8,7 @@
 #include "base/core/timecode.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/quality.h"
+#include "service/store/catalog/catalog.h"
 #include "service/store/etcd/health.h"
 
 namespace kvod::upkeep {
@@ -231,6 +232,24 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
   return survey;
 }
 
+// Servers count the films of a peer whose entry has lapsed for a while longer, in case it enrols
+// again. If the cluster file no longer has that peer, no node is unwell meanwhile.
+Json survey_with_titles(const cluster::Cluster& cluster) {
+  Json found = survey(cluster);
+  if (!found["healthy"]) return found;
+  try {
+    const Directory directory = store::Catalog(cluster::store_config(cluster)).read();
+    for (const Title& title : directory.on_offer()) {
+      // A recording is listed before its servers report it.
+      if (title.timeline.extent.live_since || !directory.lacks_an_asset_of(title)) continue;
+      throw Error("no server has a whole copy of \"{}\": see `kvod titles`", title.name);
+    }
+  } catch (const Error& trouble) {
+    found.update({{"healthy", false}, {"trouble", trouble.what()}});
+  }
+  return found;
+}
+
 std::string survey_text(const Json& survey) {
   std::string text;
   for (const Json& node : survey["nodes"]) {
@@ -245,6 +264,7 @@ std::string survey_text(const Json& survey) {
                         node["address"].get<std::string>(), state, node_text(node));
     text += sentences;
   }
+  if (survey.contains("trouble")) text += survey["trouble"].get<std::string>() + '\n';
   text += quality_text(survey);
   return text + fmt::format("{} viewers on {:.1f} server streams and {:.1f} plant streams\n",
                             survey["viewers"].dump(), survey["server_streams"].get<double>(),

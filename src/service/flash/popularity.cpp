@@ -91,6 +91,17 @@ Ranking Popularity::rank(const Directory& directory) const {
   return ranking;
 }
 
+void Popularity::set_pinned(TitleId title, bool is_pinned) {
+  pinned.erase(title);
+  std::erase(unpinned, title);
+  if (is_pinned) {
+    pinned.insert(title);
+    return;
+  }
+  unpinned.push_back(title);
+  if (unpinned.size() > kMostUnpinned) unpinned.erase(unpinned.begin());
+}
+
 Seconds Popularity::period() const {
   constexpr double kTracksPerSecond = 40;
   constexpr Seconds kShortest = 10;

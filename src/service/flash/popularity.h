@@ -33,7 +33,9 @@ struct Popularity {
   };
 
   static constexpr std::size_t kMostTracks = 30'000;
+  static constexpr std::size_t kMostUnpinned = 1'000;
 
+  void set_pinned(TitleId title, bool is_pinned);
   // `today` is a date, in seconds.
   void add(Seconds today, const Viewings& viewings);
   // Only of the titles on offer.
@@ -46,6 +48,9 @@ struct Popularity {
   Seconds date = 0;  // to which the counts have faded
   std::map<TrackId, Counts> tracks;
   std::set<TitleId> pinned;  // by viewings_id()
+  // The last to be unpinned, oldest first. A value that was begun after the store's loss needs them
+  // to overrule the pins that nodes remember.
+  std::vector<TitleId> unpinned;
 };
 
 }  // namespace kvod::flash

@@ -184,6 +184,8 @@ Status Tier::status() const {
   status.capacity = stock_.capacity();
   status.used = stock_.used();
   for (const auto& [id, size] : stock_.held()) {
+    const Title* title = directory_.find(id.title);
+    if (title != nullptr && title->is_rendition()) continue;
     ++(id.track == Track::kPlay ? status.titles : status.scan_tracks);
   }
   status.filling = stock_.fills().size();

@@ -24,6 +24,7 @@ std::string encode(const Popularity& popularity, store::Date begun) {
     track.set_standing(static_cast<float>(counts.standing));
   }
   for (const TitleId title : popularity.pinned) out.add_pinned(raw(title));
+  for (const TitleId title : popularity.unpinned) out.add_unpinned(raw(title));
   return store::versioned(out);
 }
 
@@ -36,6 +37,7 @@ std::pair<Popularity, store::Date> decode(std::string_view value) {
         track.lasting(), track.recent(), track.standing()};
   }
   for (const std::uint64_t title : in.pinned()) popularity.pinned.insert(TitleId{title});
+  for (const std::uint64_t title : in.unpinned()) popularity.unpinned.push_back(TitleId{title});
   return {std::move(popularity), store::Date(std::chrono::milliseconds(in.begun_ms()))};
 }
 
@@ -63,6 +65,7 @@ std::shared_ptr<const Popularity> StoredPopularity::read() {
     }
     Popularity both = *known_;
     both.tracks.merge(stored.tracks);
+    for (const TitleId title : stored.unpinned) both.pinned.erase(title);
     both.pinned.merge(stored.pinned);
     // If this throws, the next call must not take the value for one that it has dealt with.
     write(both, *begun_, std::exchange(revision_, 0));
