@@ -36,6 +36,14 @@ def cluster(tmp_path_factory):
 
 
 @pytest.fixture
+def licensed_films_are_retired(cluster):
+    """Ingest awaits every film's sidecar while an earlier test's licensed film is on view."""
+    for title in cluster.json("titles")["titles"]:
+        if not title["retired"] and (title["licence_opens"] or title["licence_closes"]):
+            cluster.kvod("titles", "retire", "--", title["name"])
+
+
+@pytest.fixture
 def bench(cluster, tmp_path):
     return Bench(tmp_path, cluster)
 

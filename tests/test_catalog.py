@@ -14,6 +14,8 @@ from film_checks import make_film, make_small_film
 from harness import wait_until
 from titles import CLOSED, editions, on_view
 
+pytestmark = pytest.mark.usefixtures("licensed_films_are_retired")
+
 
 def close_licence(cluster, name, folder, more=""):
     (folder / "update.toml").write_text(f"licence_closes = {CLOSED}\n{more}")

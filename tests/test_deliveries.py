@@ -11,6 +11,8 @@ from film_checks import make_small_film
 from harness import Cluster, kvod, wait_until
 from known_films import KEPT, counter, ffprobe, make, source
 
+pytestmark = pytest.mark.usefixtures("licensed_films_are_retired")
+
 PACKAGE = """<?xml version="1.0" encoding="ISO-8859-1"?>
 <!DOCTYPE ADI SYSTEM "ADI.DTD">
 <ADI>

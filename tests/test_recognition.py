@@ -11,6 +11,8 @@ from harness import Cluster, wait_until
 from titles import CLOSED, editions, on_view
 from viewing import TITLE, Watcher
 
+pytestmark = pytest.mark.usefixtures("licensed_films_are_retired")
+
 
 def test_a_copy_with_its_own_sidecar_is_a_second_title_whatever_its_file_name(cluster, tmp_path):
     for folder in "tv", "hotel":
@@ -271,6 +273,7 @@ def test_a_movie_with_no_sidecar_waits_where_others_have_windows(cluster, tmp_pa
     package(tmp_path / "p", "Licensed", "LICE1", Licensing_Window_End=CLOSED)
     early = make_small_film(tmp_path / "early.mp4", 1)
     assert "wait for its sidecar" in cluster.kvod("ingest", tmp_path, expect=1).stderr
+    assert "wait for its sidecar" in cluster.kvod("ingest", early, expect=1).stderr
     assert [title["name"] for title in editions(cluster, "Licensed", "early")] == ["Licensed"]
     cluster.kvod("ingest", early, "--name", "early")
     cluster.kvod("ingest", tmp_path)
@@ -343,8 +346,11 @@ def test_a_master_of_another_length_moves_places_only_as_it_is_told(cluster, tmp
     replace = "ingest", make_small_film(tmp_path / "long.mp4", 32), "--name", TITLE, "--replace"
     assert "--places keep" in cluster.kvod(*replace, expect=1).stderr
     cluster.kvod(*replace, "--places", "shift:nan", expect=2)
-    cluster.kvod(*replace, "--places", "shift:2")
-    assert place() == before + 50
+    cluster.kvod(*replace, "--places", "shift:-2")
+    assert place() == before - 50
+    for _ in range(2):
+        cluster.kvod(*replace, "--id", TITLE, "--places", "shift:2")
+        assert place() == before + 50
     cluster.kvod("ingest", make_small_film(tmp_path / "longer.mp4", 40), *replace[2:],
                  "--places", "keep")
     assert place() == before + 50

@@ -16,6 +16,8 @@ import pytest
 from harness import KVOD, kvod, wait_until
 from known_films import KEPT, counter, make, source
 
+pytestmark = pytest.mark.usefixtures("licensed_films_are_retired")
+
 FILM = object()
 TOML = 'title = "Named"\nlicence_opens = 2099-01-01\n'
 LABELS = 'labels = ["basic"]\n'

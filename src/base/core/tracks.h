@@ -68,6 +68,10 @@ struct VideoSupport {
   bool hdr = false;
 
   static constexpr VideoSupport all() { return {true, true, true}; }
+  static VideoSupport least_for(const VideoTraits& video) {
+    return {video.codec == VideoCodec::kHevc, video.is_beyond_hd(),
+            video.range != DynamicRange::kSdr};
+  }
 
   // In words for a viewer. Empty if it can show those pictures.
   std::string_view lacks_for(const VideoTraits& video) const {

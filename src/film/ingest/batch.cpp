@@ -40,7 +40,8 @@ Submission Batch::submit(const Delivery& delivery) const {
   submission.guide = GuideEntry(delivery.metadata, options_.labels, options_.zone);
   submission.replace = options_.replace;
   submission.protect = options_.protection_order();
-  submission.others_have_windows = has_windows_;
+  submission.must_await_sidecar =
+      (has_windows_ || options_.catalog_has_windows) && !options_.expects_no_sidecars;
   submission.another_is_called = [this, file = delivery.file](const std::string& name) {
     const auto found = by_name_.find(name);
     return found != by_name_.end() && found->second != std::vector{file};

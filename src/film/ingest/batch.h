@@ -19,6 +19,8 @@ class Batch {
     bool replace = false;
     bool clear = false;  // publishes unprotected what asks for protection
     bool protect = false;
+    bool expects_no_sidecars = false;  // --no-sidecar
+    bool catalog_has_windows = false;
     KeyOrder keys;
 
     ProtectionOrder protection_order() const;  // with new keys each time, unless a file gives them

@@ -242,11 +242,11 @@ std::optional<std::string> free_name(const Submission& submission, std::span<con
 }
 
 Film new_film(const Submission& submission, std::span<const Film> films) {
-  if (submission.others_have_windows && !submission.guide.sidecar() &&
+  if (submission.must_await_sidecar && !submission.guide.sidecar() &&
       submission.named_by == NamedBy::kDelivery) {
     throw Error(
-        "it has no sidecar, though other films here have licence windows: wait for its sidecar, or "
-        "ingest it alone with a --name");
+        "it has no sidecar, though other films have licence windows: wait for its sidecar, or "
+        "give --no-sidecar if none will come");
   }
   const std::optional<std::string> name = free_name(submission, films);
   if (!name) {

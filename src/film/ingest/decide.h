@@ -39,7 +39,7 @@ struct Submission {
   std::function<bool(const std::string&)> another_is_called = [](const std::string&) {
     return false;
   };
-  bool others_have_windows = false;
+  bool must_await_sidecar = false;  // other films have licence windows, so this may get one too
 };
 
 struct Action {

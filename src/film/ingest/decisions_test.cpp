@@ -1,5 +1,6 @@
 // What the operator decided is stored, and no delivery opens a film against it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "film/ingest/test_catalog.h"
 
@@ -145,6 +146,55 @@ TEST_F(Decisions, TheSameKeysMayBeOfferedOtherwiseButNotChanged) {
   EXPECT_THROW(apply_terms(guide, order, Occasion::kKnownMaster, film), Error);
 }
 
+TEST_F(Decisions, ATrialDoesNotAnswerALaterCallForAFilmOfTheFourthRelease) {
+  for (const std::optional<Metadata>& first : {std::optional(dune(1)), std::optional<Metadata>()}) {
+    state = {};
+    const FilmKey key = ingest({"Dune", 1, first}).film.key;
+    store_as_fourth_release(key);
+    ingest({"Dune", 1, first});
+    unprotect(key);
+    EXPECT_TRUE(ingest({"Dune", 1, dune(2, "Encryption")}).film.protection.value);
+  }
+}
+
+TEST_F(Decisions, TheKeysThatTheFourthReleaseWasGivenDoNotUndoItsUnprotect) {
+  const FilmKey key = ingest({"a", 1}, {.protect = Protect::kWithTheseKeys}).film.key;
+  unprotect(key);
+  store_as_fourth_release(key);
+  Film film = state.films.at(key);
+  const ProtectionOrder order{Protect::kWithTheseKeys, new_keys()};
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    EXPECT_THAT(apply_terms({}, order, Occasion::kKnownMaster, film),
+                ElementsAre(HasSubstr("stays clear")));
+  }
+}
+
+TEST_F(Decisions, NoIngestBringsBackATrialOrAnOfferThatTheOperatorEnded) {
+  for (const bool is_trial : {false, true}) {
+    for (const Occasion occasion : {Occasion::kKnownMaster, Occasion::kNewMaster}) {
+      Film film = ingest({"a", 1}).film;
+      Protection real = new_keys();
+      real.end_trial();
+      ProtectionOrder first{Protect::kWithTheseKeys, real};
+      first.protection.keys[0].systems.emplace_back();
+      if (is_trial) {
+        first.protection.licensor = Protection::Licensor::kGatewayToo;
+      } else {
+        apply_terms({}, first, Occasion::kKnownMaster, film);
+      }
+      set_protection(film, real);
+      apply_terms({}, first, occasion, film);
+      EXPECT_EQ(film.protection.value, real);
+    }
+  }
+}
+
+// The same command, in the same catalog, rightly publishes a film that will have no sidecar.
+TEST_F(Decisions, ExpectedToFailACatalogsFirstLicensedMovieWaitsForItsSidecar) {
+  const bool is_on_view = ingest({"Dune", 1}).film.is_on_view();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_on_view), "is_on_view");
+}
+
 TEST_F(Decisions, ARepeatOfProtectDoesNotUndoUnprotect) {
   const Options protect{.replace = true, .protect = Protect::kWithAnyKeys};
   unprotect(ingest({"a", 1}, protect).film.key);
@@ -246,9 +296,22 @@ TEST_F(Decisions, PlacesBringBackARolledBackCutOnlyIfUnretireCannot) {
     const TitleId cut = ingest({"a", 2}, {.replace = true}).film.current.value;
     if (has_another_basis) state.films.at(key).editions.at(cut).place_basis = cut;
     roll_back(key, key);
-    const Film film = ingest({"a", 2}, {.replace = true, .id = "a", .relates_places = true}).film;
+    const Film film = ingest({"a", 2}, {.replace = true, .id = "a", .choices = {.places = 0}}).film;
     EXPECT_EQ(film.latest().is_from(2), has_another_basis);
   }
+}
+
+TEST_F(Decisions, OnlyACommandWithTheFilmsIdMendsItsPlaces) {
+  ingest({"a", 1});
+  const auto give = [&](Seconds shift, const std::string& id) {
+    return ingest({"a", 2}, {.replace = true, .id = id, .choices = {.places = shift}}).film;
+  };
+  const Film wrong = give(-12, "");
+  EXPECT_EQ(give(12, ""), wrong);
+  const Film mended = give(12, "a");
+  EXPECT_EQ(mended.latest().provenance.value().options.places, 12);
+  EXPECT_EQ(give(12, "a"), mended);
+  EXPECT_EQ(give(-12, ""), mended);
 }
 
 TEST_F(Decisions, TheBasisOfPlacesOutlastsThePurgeOfItsEdition) {
@@ -287,6 +350,27 @@ TEST(Remake, ClosesTheFilmToNoPlayerUnlessItIsAskedTo) {
             VideoCodec::kHevc);
   old.asset.video.codec = VideoCodec::kHevc;
   EXPECT_EQ(limits_for(limits, {}, &old, 1).choices.codec, std::nullopt);
+}
+
+TEST(NewMaster, IsMadeForEveryPlayerIfTheLastWas) {
+  const store::Edition old{.master = 1};
+  const Limits limits{.stream_kbps = 6000};
+  EXPECT_EQ(limits_for(limits, {}, &old, 2).choices.codec, VideoCodec::kH264);
+  EXPECT_EQ(limits_for(limits, {.any_codec = true}, &old, 2).choices.codec, std::nullopt);
+}
+
+TEST(NewMaster, IsRefusedIfAnyPlayerWouldLoseTheFilmUnasked) {
+  const store::Edition sdr{.asset = {.video = {.codec = VideoCodec::kHevc}}};
+  store::Edition large = sdr;
+  large.asset.video.width = 3840;
+  store::Edition with_rendition = large;
+  with_rendition.renditions.emplace_back();
+  EXPECT_THROW(require_same_players(sdr, large), Error);
+  EXPECT_THROW(require_same_players(with_rendition, sdr), Error);
+  EXPECT_NO_THROW(require_same_players(large, sdr));
+  EXPECT_NO_THROW(require_same_players(sdr, with_rendition));
+  large.provenance = store::Provenance{.options = {.any_codec = true}};
+  EXPECT_NO_THROW(require_same_players(sdr, large));
 }
 
 TEST(Remake, IsRefusedIfItLosesSoundThatTheFourthReleaseWasToldOf) {

@@ -29,6 +29,10 @@ class Headend {
                                        &Headend::purge,
                                        &Headend::lose_the_store,
                                        &Headend::mend_summary,
+                                       &Headend::protect_or_unprotect,
+                                       &Headend::ingest_with_protection,
+                                       &Headend::remake,
+                                       &Headend::change_cluster_keys,
                                        &Headend::deliver_early_sidecar};
     (this->*pick(kSteps))(pick(works_));
     copies_.push_back(catalog_.state);
@@ -40,6 +44,8 @@ class Headend {
       const store::Film& film = catalog_.state.films.at(work.key);
       ASSERT_TRUE(film.latest().is_from(work.master));
       ASSERT_EQ(film.is_on_view(), !work.retired);
+      ASSERT_EQ(film.protection.value, work.protection);
+      ASSERT_EQ(film.current.value, work.edition);
       for (const std::string& id : work.ids) ASSERT_TRUE(film.has_id(id)) << id;
       for (const auto& [id, edition] : film.editions) {
         const Title title = film.title(edition);
@@ -53,9 +59,12 @@ class Headend {
   }
 
  private:
+  using Protect = ProtectionOrder::Kind;
+
   struct Command {
     TestCatalog::File file;
     std::vector<std::string> labels;
+    Protect protect = Protect::kIfItsPackageAsks;
   };
   struct Work {
     std::set<std::string> labels() const {
@@ -74,6 +83,10 @@ class Headend {
     std::string delivered_label;
     std::string own_label;
     bool retired = false;
+    TitleId edition{};
+    std::optional<Protection> protection;
+    bool was_asked_to_protect = false;  // by a package
+    bool had_protect_option = false;
   };
 
   bool one_in(int count) { return dice_() % count == 0; }
@@ -96,7 +109,15 @@ class Headend {
 
   void ingest(Work& work, const Command& command, TestCatalog::Options options) {
     options.labels = command.labels;
-    work.key = catalog_.ingest(command.file, options).film.key;
+    options.protect = command.protect;
+    const store::Film film = catalog_.ingest(command.file, options).film;
+    work.key = film.key;
+    // Only what 3.0.0 made is made anew by --replace alone.
+    const auto before = film.editions.find(work.edition);
+    if (options.replace && before != film.editions.end() && !before->second.provenance) {
+      work.edition = film.current.value;
+    }
+    EXPECT_TRUE(catalog_.ingest(command.file, options).film == film) << "a repeat changed it";
     const std::string id = command.file.sidecar.value_or(Metadata{}).id;
     if (!id.empty()) work.ids.push_back(id);
   }
@@ -108,8 +129,79 @@ class Headend {
       sidecar->revision = {1, static_cast<std::uint32_t>(serial_)};
     }
     if (one_in(4)) command.labels = {work.own_label = fresh()};
+    const bool is_new_master =
+        work.deliveries.empty() || work.deliveries.back().file.master != command.file.master;
+    std::optional<Metadata>& sidecar = command.file.sidecar;
+    const bool asks = sidecar && sidecar->package != 0 && !work.deliveries.empty() && one_in(4);
+    if (asks) sidecar->protection = "Encryption";
+    command.protect = asks && one_in(2) ? Protect::kClear : Protect::kIfItsPackageAsks;
     ingest(work, command, {.replace = replace, .name = name});
+    if (is_new_master) work.edition = film_of(work).current.value;
+    if (asks && !std::exchange(work.was_asked_to_protect, true) &&
+        command.protect != Protect::kClear) {
+      expect_protection(work);
+    }
     work.deliveries.push_back(command);
+  }
+
+  const store::Film& film_of(const Work& work) const { return catalog_.state.films.at(work.key); }
+
+  // A film that is protected already must keep its keys.
+  void expect_protection(Work& work) {
+    if (!work.protection) work.protection = film_of(work).protection.value;
+    EXPECT_TRUE(work.protection);
+  }
+
+  void protect_or_unprotect(Work& work) {
+    work.protection = one_in(2) ? std::optional(catalog_.new_keys()) : std::nullopt;
+    catalog_.amend(work.key, [&](store::Film& film) { set_protection(film, work.protection); });
+  }
+
+  void ingest_with_protection(Work& work) {
+    Command command = work.deliveries.back();
+    command.protect = Protect::kWithAnyKeys;
+    ingest(work, command, {});
+    if (!std::exchange(work.had_protect_option, true)) expect_protection(work);
+    work.deliveries.push_back(command);
+  }
+
+  const Command& delivery_on_view(const Work& work) const {
+    const auto has_it = [&](const Command& each) { return each.file.master == work.master; };
+    return *std::ranges::find_if(work.deliveries, has_it);
+  }
+
+  // The operator may reject the result, and purge it, and still the command is repeated.
+  void remake(Work& work) {
+    if (work.retired) return;
+    const TitleId before = work.edition;
+    const TestCatalog::Options options{.replace = true, .choices = {.sound = {fresh()}}};
+    ingest(work, delivery_on_view(work), options);
+    const store::Edition made = film_of(work).latest();
+    EXPECT_EQ(made.provenance.value().options.sound, options.choices.sound);
+    if (one_in(2)) {
+      work.edition = made.asset.id;
+      return;
+    }
+    catalog_.roll_back(work.key, work.edition = before);
+    if (one_in(2)) purge_edition(work, made.asset.id);
+    ingest(work, delivery_on_view(work), options);
+  }
+
+  // Every film is made anew as it is. Then the old editions go, as the leaked key opens them.
+  void change_cluster_keys(Work&) {
+    if (!one_in(8)) return;
+    ++catalog_.cluster_keys;
+    for (Work& work : works_) {
+      work.retired = false;
+      catalog_.amend(work.key, [](store::Film& film) { film.unretire(film.current.value); });
+      const store::Film before = film_of(work);
+      ingest(work, delivery_on_view(work), {.replace = true});
+      const store::Edition made = film_of(work).latest();
+      EXPECT_EQ(made.trace().keys, catalog_.cluster_keys);
+      EXPECT_EQ(made.trace().order, before.latest().trace().order);
+      work.edition = made.asset.id;
+      for (const auto& [id, edition] : before.editions) purge_edition(work, id);
+    }
   }
 
   void deliver_new_film() {
@@ -194,8 +286,7 @@ class Headend {
   void describe(Work& work) {
     const std::string label = fresh();
     const Metadata sidecar = closing_in((one_in(2) ? 1980 : 2000) + ++serial_, {.labels = {label}});
-    catalog_.amend(work.key,
-                   [&](store::Film& film) { GuideEntry(sidecar, {}, "UTC").describe(film); });
+    catalog_.describe(work.key, sidecar);
     work.window = sidecar.window.in("UTC");
     work.delivered_label = sidecar.labels[0];
     work.own_label = work.summary = "";
@@ -225,13 +316,15 @@ class Headend {
     for (const Command& each : work.deliveries) {
       if (edition.is_from(each.file.master)) work.master = each.file.master;
     }
+    work.edition = edition.asset.id;
     work.retired = false;
   }
 
-  void purge(Work& work) {
-    const TitleId id = any_edition(work).asset.id;
+  void purge(Work& work) { purge_edition(work, any_edition(work).asset.id); }
+
+  void purge_edition(const Work& work, TitleId id) {
     if (id == catalog_.state.films.at(work.key).current.value) return;
-    catalog_.amend(work.key, [&](store::Film& film) { film.editions.erase(id); });
+    catalog_.amend(work.key, [&](store::Film& film) { film.purge(id); });
     catalog_.state.purged.insert(id);
   }
 
@@ -264,7 +357,8 @@ TEST(IdentityModel, NoAcknowledgedChangeIsEverUndone) {
     for (int step = 0; step < 120; ++step) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", step " << step);
       headend.step();
-      ASSERT_NO_FATAL_FAILURE(headend.check());
+      headend.check();
+      ASSERT_FALSE(HasFailure());
     }
   }
 }

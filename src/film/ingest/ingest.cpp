@@ -58,7 +58,7 @@ class Job {
         submission_(request.submission) {
     catalog_.prepare_to_change();
     submission_.master = identify_master();
-    submission_.relates_places = request.shift_places.has_value();
+    submission_.relates_places = request.options.places.has_value();
     // The lower half is random, as no two ingests make the same asset.
     submission_.asset = TitleId{submission_.master << 32 | std::random_device()() | 1};
   }
@@ -181,13 +181,18 @@ class Job {
 
   // The new edition's shift and basis of places. Throws Error if a master of this length needs the
   // operator's word, and has none.
-  std::pair<FrameIndex, TitleId> relate_places(const store::Film& film, Seconds length,
+  std::pair<FrameIndex, TitleId> relate_places(const store::Film& film,
+                                               std::optional<Seconds> shift, Seconds length,
                                                Seconds tolerance) const {
     const store::Edition& old = film.latest();
-    if (old.is_from(submission_.master)) return {old.place_shift, old.place_basis};
-    if (const std::optional<Seconds> shift = request_.shift_places) {
-      return {old.place_shift + std::llround(*shift / old.timeline.time_of(1)), old.place_basis};
+    const auto frames = [&](std::optional<Seconds> time) {
+      return std::llround(time.value_or(0) / old.timeline.time_of(1));
+    };
+    if (old.is_from(submission_.master)) {
+      const FrameIndex before = old.provenance ? frames(old.provenance->options.places) : 0;
+      return {old.place_shift - before + frames(shift), old.place_basis};
     }
+    if (shift) return {old.place_shift + frames(shift), old.place_basis};
     for (const auto& [id, edition] : film.editions) {
       if (edition.is_from(submission_.master) && edition.place_basis == old.place_basis) {
         return {edition.place_shift, old.place_basis};
@@ -211,9 +216,10 @@ class Job {
     if (!request_.disks_gone) require_disks(submission_.asset, old, catalog_, cluster_);
     const Limits limits = limits_for(request_.limits, plan.provenance.options,
                                      old ? &action.film.latest() : nullptr, submission_.master);
+    const std::optional<Seconds> shift = plan.provenance.options.places;
     // So that a refusal does not take the hours of an encoding.
     if (old && source_.declared_length) {
-      relate_places(action.film, *source_.declared_length, kHeadersError);
+      relate_places(action.film, shift, *source_.declared_length, kHeadersError);
     }
 
     const ScratchFile asset;
@@ -231,9 +237,14 @@ class Job {
     }
     if (!plan.ladder.empty()) edition.asset.peak_kbps = made.peak_kbps;
     if (old) {
+      require_same_players(action.film.latest(), edition);
       require_same_sound(action.film.latest(), edition);
       std::tie(edition.place_shift, edition.place_basis) =
-          relate_places(action.film, edition.timeline.length(), kSameLength);
+          relate_places(action.film, shift, edition.timeline.length(), kSameLength);
+      if (!shift && action.kind == Action::Kind::kReplace) {
+        edition.provenance->options.places =
+            edition.timeline.time_of(edition.place_shift - old->place_shift);
+      }
     }
 
     std::vector<std::string> notes;
@@ -247,7 +258,7 @@ class Job {
     };
     const auto list = [&] {
       // The film's first viewer may have come during the copying.
-      if (old) relate_places(action.film, edition.timeline.length(), kSameLength);
+      if (old) relate_places(action.film, shift, edition.timeline.length(), kSameLength);
       made.title =
           catalog_
               .introduce(submission_.asset, action.film.key, deliver, submission_.guide.poster())
@@ -273,6 +284,18 @@ std::string zone_of_licences(const Destination& cluster) {
   const std::string own = machines_zone();
   const std::string stored = store::Catalog(cluster.store).settle_zone(is_zone(own) ? own : "");
   return stored.empty() ? own : stored;
+}
+
+bool has_licensed_films(const Destination& cluster) {
+  store::Catalog catalog(cluster.store);
+  catalog.prepare_to_change();
+  return catalog.has_film([](const store::Film& film) {
+    // Releases up to 3.0.0 did not note where a window came from.
+    const store::Delivered& last = film.delivered.value;
+    const bool is_noted = last.record == store::Delivered::Record::kWhole;
+    return film.is_on_view() &&
+           (is_noted ? last.window != 0 : film.window.value != LicenceWindow{});
+  });
 }
 
 std::optional<Outcome> ingest(const Request& request, const std::function<void(double)>& progress) {

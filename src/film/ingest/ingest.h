@@ -18,6 +18,9 @@ struct Destination {
 // machine to ask gives it.
 std::string zone_of_licences(const Destination& cluster);
 
+// Whether a film that is not retired came with a licence window in its sidecar.
+bool has_licensed_films(const Destination& cluster);
+
 struct Request {
   std::filesystem::path file;
   Submission submission;  // but for its master and asset
@@ -25,7 +28,6 @@ struct Request {
   store::MasterOptions options;
   std::optional<Destination> destination;  // without one, the asset is made and discarded
   std::string mark_of_keys;                // the destination's, by Receipt::mark_of
-  std::optional<Seconds> shift_places;     // by which a new master's scenes come later
   bool disks_gone = false;              // says the operator, of those that servers are waiting for
   std::optional<store::Ladder> ladder;  // with none, a new edition has that of the one before
 };

@@ -15,7 +15,10 @@ MasterOptions overlaid(MasterOptions options, const MasterOptions& given) {
   if (given.scan) options.scan = given.scan;
   if (given.gaps) options.gaps = given.gaps;
   if (!given.sound.empty()) options.sound = given.sound;
-  if (given.codec) options.codec = given.codec;
+  if (given.decides_codec()) {
+    options.codec = given.codec;
+    options.any_codec = given.any_codec;
+  }
   if (given.longest_group) options.longest_group = given.longest_group;
   return options;
 }
@@ -30,8 +33,24 @@ MasterOptions options_for_another(store::MasterHash master, const store::Film& f
     options = edition.provenance->options;
     newest = edition.replaced_at;
   }
-  if (present.codec == VideoCodec::kH264) options.codec = present.codec;
-  return options;
+  return present.codec == VideoCodec::kH264 ? overlaid(options, {.codec = present.codec}) : options;
+}
+
+// A command's --places is meant for its new masters, so it mends a current one only with an --id.
+void mend_places(const EditionOrder& order, const store::Film& film, EditionPlan& plan) {
+  const std::optional<Seconds> asked = order.provenance.options.places;
+  std::optional<Seconds>& places = plan.provenance.options.places;
+  if (!asked || asked == places || film.masters.size() < 2) return;
+  if (!places) {
+    plan.notes.emplace_back(
+        "its places stay as they are, since it is not known how far they were moved");
+  } else if (order.has_id_option && order.replace) {
+    places = asked;
+  } else {
+    plan.notes.push_back(
+        fmt::format(R"(its places stay moved by {:g} s without --id "{}" --replace)", *places,
+                    film.identity.value.id));
+  }
 }
 
 enum class Under : std::uint8_t { kAnyKeys, kTheseKeys };
@@ -96,13 +115,16 @@ EditionPlan plan_edition(const EditionOrder& order, const store::Film& film,
                          const store::Provenance& of_latest) {
   const store::Provenance& now = order.provenance;
   if (film.editions.empty()) {
-    return {.ladder = order.ladder.value_or(store::Ladder()), .provenance = now};
+    EditionPlan first{.ladder = order.ladder.value_or(store::Ladder()), .provenance = now};
+    first.provenance.options.places.reset();
+    return first;
   }
   const Edition& latest = film.latest();
   EditionPlan plan{.ladder = order.ladder.value_or(latest.ladder()), .provenance = now};
   MasterOptions& options = plan.provenance.options;
   if (!latest.is_from(order.master)) {
     options = overlaid(options_for_another(order.master, film, of_latest.options), now.options);
+    options.places = now.options.places;
     return plan;
   }
 
@@ -113,6 +135,7 @@ EditionPlan plan_edition(const EditionOrder& order, const store::Film& film,
         what, film.identity.value.id));
   };
   options = overlaid(of_latest.options, now.options);
+  mend_places(order, film, plan);
   if (store::checksum_of_order(order.master, plan.ladder, options) != latest.trace().order) {
     const std::string_view what = plan.ladder != latest.ladder() ? "renditions" : "options";
     if (!was_rejected(plan, order, film, Under::kAnyKeys)) {
@@ -140,8 +163,8 @@ EditionPlan plan_edition(const EditionOrder& order, const store::Film& film,
 }
 
 MasterOptions options_of(const Choices& choices, std::optional<Seconds> longest_group) {
-  const auto& [scan, sound, gaps, codec] = choices;  // so that a new choice cannot be left out
-  MasterOptions options{.codec = codec, .longest_group = longest_group};
+  const auto& [scan, sound, gaps, codec, any_codec] = choices;  // so that none is left out
+  MasterOptions options{.codec = codec, .longest_group = longest_group, .any_codec = any_codec};
   if (scan) options.scan = raw(*scan);
   if (gaps != Gaps::kRefuse) options.gaps = raw(gaps);
   for (const auto& [channels, language] : sound) {
@@ -153,21 +176,35 @@ MasterOptions options_of(const Choices& choices, std::optional<Seconds> longest_
 
 Limits limits_for(Limits limits, const MasterOptions& options, const Edition* old,
                   store::MasterHash master) {
-  Choices choices{.codec = options.codec};
+  Choices choices{.codec = options.codec, .any_codec = options.any_codec};
   if (options.scan) choices.scan = static_cast<Scan>(*options.scan);
   if (options.gaps) choices.gaps = static_cast<Gaps>(*options.gaps);
   std::ranges::transform(options.sound, std::back_inserter(choices.sound), Choices::Sound::parse);
   if (old != nullptr) {
-    const bool is_remake = old->is_from(master);
-    limits.forerunner = {old->timeline.cadence(), is_remake};
-    // A remake closes the film to no player, unless --codec asks for that.
-    if (is_remake && !choices.codec && plays_everywhere(old->asset, limits)) {
+    limits.forerunner = {old->timeline.cadence(), old->is_from(master)};
+    // A new edition closes the film to no player, unless --codec asks for that.
+    if (!options.decides_codec() && plays_everywhere(old->asset, limits)) {
       choices.codec = VideoCodec::kH264;
     }
   }
   limits.choices = std::move(choices);
   limits.longest_block = options.longest_group.value_or(kLongestUsualBlock);
   return limits;
+}
+
+void require_same_players(const Edition& old, const Edition& next) {
+  if (next.provenance && next.provenance->options.decides_codec()) return;
+  for (const store::Asset& before : old.assets()) {
+    const VideoSupport player = VideoSupport::least_for(before.video);
+    const auto can_show = [&](const store::Asset& asset) {
+      return player.lacks_for(asset.video).empty();
+    };
+    if (std::ranges::any_of(next.assets(), can_show)) continue;
+    throw Error(
+        "players that cannot show {} would lose this film: --codec h264 makes it for all, and "
+        "--codec any accepts that",
+        player.lacks_for(next.asset.video));
+  }
 }
 
 void require_same_sound(const Edition& old, const Edition& remade) {

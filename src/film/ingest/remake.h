@@ -36,6 +36,10 @@ store::MasterOptions options_of(const Choices& choices, std::optional<Seconds> l
 Limits limits_for(Limits limits, const store::MasterOptions& options, const store::Edition* old,
                   store::MasterHash master);
 
+// Throws Error if a player could show an asset of `old` and none of `next`, and no --codec was
+// given.
+void require_same_players(const store::Edition& old, const store::Edition& next);
+
 // 4.0.0 did not store its --sound. Throws Error if a remake has lost what that may have decided.
 void require_same_sound(const store::Edition& old, const store::Edition& remade);
 

@@ -20,13 +20,40 @@ Demand demand_of(const GuideEntry& guide) {
 
 // 0 if there is no --protect.
 std::uint64_t checksum_of_option(const ProtectionOrder& order) {
-  if (order.kind == ProtectionOrder::Kind::kWithAnyKeys) return store::Answered::kAnyKeys;
+  constexpr std::uint64_t kAnyKeys = 1;
+  if (order.kind == ProtectionOrder::Kind::kWithAnyKeys) return kAnyKeys;
   if (order.kind != ProtectionOrder::Kind::kWithTheseKeys) return 0;
-  std::uint64_t checksum = 0;
+  std::uint64_t checksum = raw(order.protection.scheme);
+  const auto add = [&](const auto& bytes) {
+    checksum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), checksum);
+  };
   for (const ContentKey& key : order.protection.keys) {
-    checksum = XXH3_64bits_withSeed(key.id.data(), key.id.size(), checksum);
+    add(key.id);
+    add(key.constant_iv);
+    for (const DrmSystem& system : key.systems) {
+      add(system.id);
+      add(system.pssh + system.dash_xml + system.hls_key);
+    }
   }
   return checksum;
+}
+
+// A CPIX file may offer a film's keys to other systems. But one that the film has had before undoes
+// nothing, and only `kvod titles protect` begins to show the keys to viewers.
+void offer_keys(const Protection& asked, bool is_repeat, store::Film& film,
+                std::vector<std::string>& notes) {
+  const Protection present = film.protection.value.value();
+  if (present == asked) return;
+  const auto itself = [](const ContentKey& key) { return std::pair(key.id, key.secret); };
+  if (!std::ranges::equal(present.keys, asked.keys, {}, itself, itself)) {
+    throw Error(R"("{}" has other keys: `kvod titles protect` changes them)", film.name.value);
+  }
+  if (is_repeat || asked.licensor > present.licensor) {
+    notes.emplace_back("its keys stay offered as they are: see `kvod titles protect`");
+    return;
+  }
+  film.protection.set(asked);
+  notes.emplace_back("its keys are the same, and are now offered as the CPIX file says");
 }
 
 // 4.0.0 stored no answer, but noted a package only once it had one. The exception was a package of
@@ -49,23 +76,20 @@ void answer_calls_for_protection(const GuideEntry& guide, const ProtectionOrder&
   if (!is_outdated && demand > answered.demand.value_or(Demand::kNone)) {
     package_calls = !was_answered_in_fourth_release(*guide.sidecar(), film);
     answered.demand = demand;
+  } else if (!answered.demand && !is_outdated && occasion != Occasion::kDescription &&
+             guide.sidecar()) {
+    answered.demand = Demand::kNone;
   }
   if (package_calls) require_no_output_protection(guide, order);
   const std::uint64_t option = checksum_of_option(order);
-  const bool option_calls =
-      option != 0 && (option != answered.protect_option || occasion != Occasion::kKnownMaster);
-  if (option != 0) answered.protect_option = option;
+  const bool is_repeat = option != 0 && !film.seen.insert(option).second;
+  const bool option_calls = option != 0 && (occasion != Occasion::kKnownMaster ||
+                                            !(is_repeat || answered.had_unnoted_option));
+  if (option != 0) answered.had_unnoted_option = false;
   if (answered != film.answered.value) film.answered.set(answered);
 
   if (const std::optional<Protection>& present = film.protection.value) {
-    if (order.kind == kWithTheseKeys && *present != order.protection) {
-      const auto itself = [](const ContentKey& key) { return std::pair(key.id, key.secret); };
-      if (!std::ranges::equal(present->keys, order.protection.keys, {}, itself, itself)) {
-        throw Error(R"("{}" has other keys: `kvod titles protect` changes them)", film.name.value);
-      }
-      film.protection.set(order.protection);
-      notes.emplace_back("its keys are the same, and are now offered as the CPIX file says");
-    }
+    if (order.kind == kWithTheseKeys) offer_keys(order.protection, is_repeat, film, notes);
     if (order.kind == kClear) notes.emplace_back("it stays protected: see `kvod titles unprotect`");
     if (order.kind == kWithAnyKeys && present->scheme != order.protection.scheme) {
       notes.emplace_back("it keeps its scheme: see `kvod titles protect`");
@@ -119,9 +143,9 @@ std::vector<std::string> apply_terms(const GuideEntry& guide, const ProtectionOr
 // The operator's word also answers a package that an earlier release took without noting its call.
 void set_protection(store::Film& film, const std::optional<Protection>& protection) {
   film.protection.set(protection);
-  const bool is_call_known = film.answered.value.demand.has_value();
+  const bool is_call_known = film.answered.value.demand || film.delivered.value.sidecar == 0;
   if (film.delivered.value.record == store::Delivered::Record::kWhole && is_call_known) return;
-  film.answered.set({Demand::kOutputProtection, film.answered.value.protect_option});
+  film.answered.set({Demand::kOutputProtection, film.answered.value.had_unnoted_option});
 }
 
 }  // namespace kvod::ingest

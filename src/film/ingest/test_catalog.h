@@ -26,7 +26,6 @@ class TestCatalog {
     ProtectionOrder::Kind protect = ProtectionOrder::Kind::kIfItsPackageAsks;
     store::MasterOptions choices;
     std::optional<store::Ladder> ladder;
-    bool relates_places = false;
     std::string beside;  // the name of another delivery of the command
   };
 
@@ -37,7 +36,7 @@ class TestCatalog {
     submission.master = file.master;
     submission.asset = TitleId{file.master << 32 | ++clock_};
     submission.replace = options.replace;
-    submission.relates_places = options.relates_places;
+    submission.relates_places = options.choices.places.has_value();
     submission.protect = {options.protect, new_keys()};
     submission.another_is_called = [&](const std::string& name) { return name == options.beside; };
     std::vector<store::Film> films;

@@ -153,6 +153,9 @@ void ingest_all(const IngestOptions& options, const cluster::Budgets& budgets,
   ingest::Batch::Options for_all = options.batch;
   try {
     for_all.zone = destination ? ingest::zone_of_licences(*destination) : ingest::machines_zone();
+    const auto has_no_sidecar = [](const ingest::Delivery& film) { return !film.metadata; };
+    for_all.catalog_has_windows = destination && std::ranges::any_of(films, has_no_sidecar) &&
+                                  ingest::has_licensed_films(*destination);
   } catch (const Error& trouble) {
     for (ingest::Delivery& film : films) film.fault = trouble.what();
   }
@@ -161,14 +164,15 @@ void ingest_all(const IngestOptions& options, const cluster::Budgets& budgets,
     fmt::print(stderr, "Passed over {}: {}\n", file.string(), why);
   }
   const std::string mark_of_keys = destination ? ingest::Receipt::mark_of(*destination) : "";
+  store::MasterOptions given = ingest::options_of(options.choices, options.longest_group);
+  given.places = options.shift_places;
   const auto take = [&](const ingest::Delivery& film) {
     const Turn turn = ingest_one(
         {.file = film.file,
          .limits = {.stream_kbps = budgets.bitrate_kbps, .max_kbps = budgets.max_bitrate_kbps},
-         .options = ingest::options_of(options.choices, options.longest_group),
+         .options = given,
          .destination = destination,
          .mark_of_keys = mark_of_keys,
-         .shift_places = options.shift_places,
          .disks_gone = options.disks_gone,
          .ladder = options.ladder},
         film, batch, options.json);
@@ -213,6 +217,8 @@ void add_ingest(CLI::App& app) {
       "--places",
       [options](const std::string& text) { options->shift_places = parse_places(text); },
       "What a master of another length does to viewers' places: keep, or shift:SECONDS");
+  command.add_flag("--no-sidecar", options->batch.expects_no_sidecars,
+                   "Publish films that have no sidecar, though others have licence windows");
   command.add_flag("--clear", options->batch.clear, "Publish unprotected what asks for protection");
   CLI::Option* protect =
       command.add_flag("--protect", options->batch.protect, "Give it to apps only encrypted")

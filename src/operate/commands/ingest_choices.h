@@ -34,12 +34,17 @@ inline void add_choices(CLI::App& command, ingest::Choices& choices) {
           "--gaps", [&choices](const std::string& name) { choices.gaps = kGaps.at(name); },
           "Take a master that lacks pictures, and tell viewers so or not")
       ->check(CLI::IsMember(kGaps));
-  static const std::map<std::string, VideoCodec> kCodecs{{"h264", VideoCodec::kH264},
-                                                         {"hevc", VideoCodec::kHevc}};
+  static const std::map<std::string, std::optional<VideoCodec>> kCodecs{
+      {"any", std::nullopt}, {"h264", VideoCodec::kH264}, {"hevc", VideoCodec::kHevc}};
   command
       .add_option_function<std::string>(
-          "--codec", [&choices](const std::string& name) { choices.codec = kCodecs.at(name); },
-          "h264 makes a title that every box plays; hevc keeps 4K, 10 bits and HDR")
+          "--codec",
+          [&choices](const std::string& name) {
+            choices.codec = kCodecs.at(name);
+            choices.any_codec = !choices.codec;
+          },
+          "h264 makes a title that every box plays; hevc keeps 4K, 10 bits and HDR; any lets a new "
+          "master close its film to some players")
       ->check(CLI::IsMember(kCodecs));
 }
 

@@ -53,6 +53,8 @@ std::uint64_t checksum_of_order(MasterHash master, const Ladder& ladder,
   const auto number = [](const auto& given) { return given ? static_cast<int>(*given) : -1; };
   std::string text = fmt::format("{} {} {} {}", number(options.scan), number(options.gaps),
                                  number(options.codec), fmt::join(options.sound, " "));
+  if (options.any_codec) text += " any";
+  if (options.places.value_or(0) != 0) text += fmt::format(" shift:{}", *options.places);
   for (const auto& [lines, kbps] : ladder) text += fmt::format(" {}p:{}", lines, kbps);
   return XXH3_64bits_withSeed(text.data(), text.size(), lower_half(master));
 }

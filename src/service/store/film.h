@@ -71,7 +71,12 @@ struct MasterOptions {
   std::vector<std::string> sound;  // each track as --sound spells it
   std::optional<VideoCodec> codec;
   std::optional<Seconds> longest_group;
+  bool any_codec = false;  // never together with a `codec`
+  // How much later its scenes come than those of the master that it replaced, even with no
+  // --places. Empty if it replaced none.
+  std::optional<Seconds> places;
 
+  bool decides_codec() const { return codec || any_codec; }
   bool operator==(const MasterOptions&) const = default;
 };
 
@@ -191,9 +196,8 @@ enum class Demand : std::uint8_t { kNone = 0, kEncryption = 1, kOutputProtection
 struct Answered {
   // The most that a package has asked for. Empty in a film of 4.0.0, which did not note that.
   std::optional<Demand> demand = Demand::kNone;
-  std::uint64_t protect_option = 0;  // a checksum of the last; kAnyKeys if it named no keys
-
-  static constexpr std::uint64_t kAnyKeys = 1;
+  // 4.0.0 may have had a --protect for it. Later ones are among what the film has seen.
+  bool had_unnoted_option = false;
 
   bool operator==(const Answered&) const = default;
 };

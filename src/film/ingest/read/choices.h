@@ -31,6 +31,7 @@ struct Choices {
   std::vector<Sound> sound;  // if empty, the tracks that the master describes
   Gaps gaps = Gaps::kRefuse;
   std::optional<VideoCodec> codec;  // H.264 also means HD, SDR and one stream, which all boxes play
+  bool any_codec = false;           // the master decides, as for a new film
 
   bool operator==(const Choices&) const = default;
 };

@@ -354,6 +354,14 @@ std::vector<Film> Catalog::find_films(const std::vector<std::string>& names,
   return films;
 }
 
+bool Catalog::has_film(const std::function<bool(const Film&)>& condition) {
+  bool is_found = false;
+  client_->scan(keys::kFilms, 0, [&](const Entry& entry) {
+    is_found = is_found || condition(decode_film(entry.value));
+  });
+  return is_found;
+}
+
 std::map<ServerId, DiskRecord> Catalog::read_disks() { return read_disk_records(*client_); }
 
 Directory Catalog::read() { return read_directory(*client_, keys::kDirectory); }

@@ -77,6 +77,7 @@ class Catalog {
   // It follows prepare_to_change().
   std::vector<Film> find_films(const std::vector<std::string>& names,
                                std::optional<MasterHash> master = {});
+  bool has_film(const std::function<bool(const Film&)>& condition);  // likewise; it reads them all
   std::map<ServerId, DiskRecord> read_disks();
   Directory read();          // every title and node, as of one instant
   Directory read_servers();  // those alone

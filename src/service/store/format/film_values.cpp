@@ -35,6 +35,8 @@ void write_provenance(const Provenance& provenance, stored::Edition::Provenance&
   out.mutable_sound()->Add(options.sound.begin(), options.sound.end());
   if (options.codec) out.set_codec(raw(*options.codec));
   if (options.longest_group) out.set_longest_group(*options.longest_group);
+  out.set_any_codec(options.any_codec);
+  if (options.places) out.set_places(*options.places);
   out.set_keys(provenance.keys);
   out.set_most_kbps(provenance.most_kbps);
 }
@@ -45,6 +47,8 @@ Provenance read_provenance(const stored::Edition::Provenance& in) {
   if (in.has_gaps()) options.gaps = in.gaps();
   if (in.has_codec()) options.codec = static_cast<VideoCodec>(in.codec());
   if (in.has_longest_group()) options.longest_group = in.longest_group();
+  options.any_codec = in.any_codec();
+  if (in.has_places()) options.places = in.places();
   return {std::move(options), in.keys(), in.most_kbps()};
 }
 
@@ -60,7 +64,7 @@ EditionTrace read_trace(const stored::Film::EditionTrace& in) {
 
 void write_decisions(const Film& film, stored::Film& out) {
   const Answered& answered = film.answered.value;
-  out.mutable_answered()->set_protect_option(answered.protect_option);
+  out.mutable_answered()->set_had_unnoted_option(answered.had_unnoted_option);
   if (answered.demand) out.mutable_answered()->set_demand(raw(*answered.demand));
   out.mutable_described()->Add(film.described.value.begin(), film.described.value.end());
   for (const EditionTrace& trace : film.rollbacks.value) write_trace(trace, *out.add_rollbacks());
@@ -72,13 +76,13 @@ void write_decisions(const Film& film, stored::Film& out) {
 // This follows the rest of the film, from which it fills in what 4.0.0 did not store.
 void read_decisions(const stored::Film& in, Film& film) {
   if (!in.has_answered()) {
-    film.answered.value = {std::nullopt, film.protection.version > 0 ? Answered::kAnyKeys : 0};
+    film.answered.value = {std::nullopt, film.protection.version > 0};
     Delivered& delivered = film.delivered.value;
     delivered.had_unnoted_sidecars =
         delivered.recorded_since > 0 && delivered.record != Delivered::Record::kOnlyChecksum;
     return;
   }
-  film.answered.value = {std::nullopt, in.answered().protect_option()};
+  film.answered.value = {std::nullopt, in.answered().had_unnoted_option()};
   if (in.answered().has_demand()) {
     film.answered.value.demand = static_cast<Demand>(in.answered().demand());
   }
