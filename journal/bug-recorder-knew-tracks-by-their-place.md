@@ -9,7 +9,7 @@
 **Fix.** `sound_marks.h` has the rules for roles and dual mono, for both. Each packet carries its table's lineup. The format stores what each track was made of, and `route_tracks` matches the two with no memory, so recorders agree whenever they joined. Sound with no track is a trouble.
 A frame of sound follows the one before unless its timestamp leaps by more than the feed's jitter, or stays off. Packets are held for up to 2 s for an earlier programme's table. Captions are surveyed with the format, and read from every block at the finish.
 
-Still open: after the fix, 5.1 Opus was right in two runs on real processes, and noise in one that shared four cores with five other clusters. The guess was that a recorder had heard sound before its table. A test that joined the feed at four early packets did not show it, and was not kept.
+After the fix, 5.1 Opus was right in two runs on real processes, and noise in one that shared four cores with five other clusters. The guess was that a recorder had heard sound before its table. A test that joined the feed at four early packets did not show it, and was not kept. [Another bug](bug-held-up-recorder-lost-the-sound.md) is the likely cause.
 
 Not changed: a multiplex whose first programme is listed with a picture but never sent is `missed`, with `feed_missing`. From a recorder that looks just like a dropout, and taking the next programme would record the wrong channel.
 

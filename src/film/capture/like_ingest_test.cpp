@@ -170,6 +170,35 @@ TEST(AMultiplex, GivesItsFirstProgrammeWhicheverTableComesFirst) {
   EXPECT_EQ(recording.pictures, numbers(0, 180));
 }
 
+TEST(AMultiplex, GivesItsFirstProgrammeWhosePictureIsSent) {
+  const Feed feed = make({.making = "-map 1 -map 0:v -map 2 -program st=0:st=1 -program st=2:st=3",
+                          .edit = without(kPicturePid, 0, 8)});
+  const Recording recording = record({feed}, 7.6);
+  ASSERT_EQ(recording.pictures, numbers(0, kPictures));
+  EXPECT_EQ(pitch_of(recording.sounds.at(0)), 800);
+}
+
+TEST(AMultiplex, GivesNoOtherProgrammeToARecorderThatJoinsInADropout) {
+  const Feed feed = make({.making = "-map 1 -map 0:v -map 2 -program st=0:st=1 -program st=2:st=3",
+                          .edit = without(kPicturePid, 4, 8)});
+  Feed late = feed;
+  std::erase_if(late, [](const Burst& packet) { return packet.at < 4; });
+  const Recording recording = record({feed, late}, 7.6);
+  EXPECT_THAT(std::vector(recording.pictures.begin() + 120, recording.pictures.end()),
+              testing::Each(kSlate));
+}
+
+// The feed waits in the socket, so all of it seems to arrive when the recorder wakes.
+TEST(ARecorder, ThatWasHeldUpKeepsTheSoundOfThePicturesThatItKeeps) {
+  Feed feed = make({.making = "-map 4 -ac 6 -c:a libopus"});
+  const Recording prompt = record({feed}, 7.6);
+  for (Burst& burst : feed) burst.at = burst.at < 2.9 ? burst.at : 12;
+  const Recording late = record({feed}, 7.6, 0, 13);
+  EXPECT_EQ(late.pictures, prompt.pictures);
+  EXPECT_EQ(pitch_of(late.sounds.at(0)), 1600);
+  EXPECT_TRUE(late.sounds == prompt.sounds);
+}
+
 std::vector<int> pids_for(const Format& format, const Lineup& lineup) {
   std::vector<int> pids;
   for (const std::optional<Route>& route : route_tracks(format, lineup)) {

@@ -190,7 +190,7 @@ void Take::watch_voters(const std::stop_token& stop) {
 void Take::listen() {
   const Order own = order();
   const bool is_needed = names(own, site_.recorder) && needs_its_feed(own, site_.date());
-  if (listener_) cutter_.add(listener_->take());
+  if (listener_) cutter_.add(listener_->take(), own);
   if (is_needed == (listener_ != nullptr)) return;
   std::unique_ptr<Listener> listener;
   if (is_needed) {

@@ -278,12 +278,12 @@ class Ear {
     } while (packets_.back().coded || now < feed.back().at + kSilence || next < feed.size());
   }
 
-  void hear_until(Date date) {
+  void hear_until(Date date, const Order& order = {}) {
     Backlog heard;
     for (; !packets_.empty() && packets_.front().arrival <= date; packets_.pop_front()) {
       heard.push(packets_.front());
     }
-    cutter.add(std::move(heard));
+    cutter.add(std::move(heard), order);
   }
 
   std::ptrdiff_t unheard(AVCodecID codec) const {
@@ -308,7 +308,8 @@ struct Recording {
 };
 
 // The recorders take turns at the blocks, but for one that lacks some of the feed.
-inline Recording record(const std::vector<Feed>& feeds, Seconds length, Ticks to_stretch = 0) {
+inline Recording record(const std::vector<Feed>& feeds, Seconds length, Ticks to_stretch = 0,
+                        Seconds first_cut = 0) {
   std::deque<Ear> ears(feeds.begin(), feeds.end());
   Order order;
   order.set_stream_kbps(kStreamKbps);
@@ -333,9 +334,10 @@ inline Recording record(const std::vector<Feed>& feeds, Seconds length, Ticks to
     std::vector<Layout> layouts;
     for (Ear& ear : ears) {
       Layout& layout = layouts.emplace_back();
-      for (Date now = after(air_date(timeline, timeline.first_frame(block + 1)), 1);;
-           now = after(now, 0.1)) {
-        ear.hear_until(now);
+      for (Date now = std::max(after(air_date(timeline, timeline.first_frame(block + 1)), 1),
+                               to_date(kBegins + first_cut));
+           ; now = after(now, 0.1)) {
+        ear.hear_until(now, order);
         layout = ear.cutter.plan(order, block, cursor);
         if (!ear.cutter.awaits_feed(order, block, layout, now)) break;
       }

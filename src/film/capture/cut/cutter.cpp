@@ -42,9 +42,14 @@ Cutter::Block pack(const Order& order, BlockIndex block, const ingest::Recipe& r
 
 }  // namespace
 
-void Cutter::add(Backlog packets) {
+void Cutter::add(Backlog packets, const Order& order) {
   while (!packets.empty()) {
     FeedPacket packet = packets.pop();
+    // A recorder that joins during a dropout takes the recorded programme for one that is not sent.
+    if (packet.programme.stands_in && order.has_format() &&
+        packet.programme.number != order.format().programme()) {
+      continue;
+    }
     if (!packet.sound_track) {
       pictures_.add(std::move(packet));
     } else {
@@ -92,8 +97,19 @@ void Cutter::wind_to(const Order& order, BlockIndex block, const Cursor& from) {
   const Date on_air = air_date(timeline, timeline.first_frame(block));
   if (unrecorded_ && unrecorded_->last_heard < on_air - SoundReel::kMostSkew) unrecorded_.reset();
   const std::deque<Picture>& next = pictures_.first(1);
+  const Date begins = next.empty() ? on_air : std::min(on_air, next.front().stamp.arrival);
   for (SoundReel& sound : sounds_) {
-    sound.wind_to(next.empty() ? on_air : std::min(on_air, next.front().stamp.arrival));
+    sound.drop_before(begins);
+    sound.wind_to(begins);
+  }
+}
+
+// A recorder that has been held up shows pictures that it read long after their time on the air.
+void Cutter::wind_sound_through(const Layout& layout) {
+  for (const Layout::Frame& frame : layout.frames) {
+    if (!frame.picture) continue;
+    const Date arrival = pictures_.first(0)[*frame.picture].stamp.arrival;
+    for (SoundReel& sound : sounds_) sound.wind_to(arrival);
   }
 }
 
@@ -108,6 +124,7 @@ Layout Cutter::plan(const Order& order, BlockIndex block, const Cursor& from) {
     for (const Picture& picture : pictures_.first(wanted)) stamps.push_back(picture.stamp);
     Layout layout = lay_out(timeline, block, from, stamps, order.format().keeps_pictures());
     if (!layout.ran_dry || stamps.size() < wanted || wanted == kMostForAFrame * frames) {
+      wind_sound_through(layout);
       layout.silent_track = find_silent_track(order, block, layout);
       if (layout.silent_track) layout.cursor.set_flawed(true);
       return layout;

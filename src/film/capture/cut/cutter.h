@@ -18,7 +18,7 @@ class Cutter {
     int missing = 0;    // frames for which the feed had no picture
   };
 
-  void add(Backlog packets);
+  void add(Backlog packets, const Order& order);
 
   // The format of a recording that begins at about `from`, once enough of the feed has come to
   // tell. What came well before that is dropped.
@@ -43,6 +43,7 @@ class Cutter {
 
   void route_sound(const Format& format);
   void wind_to(const Order& order, BlockIndex block, const Cursor& from);
+  void wind_sound_through(const Layout& layout);
   std::optional<int> find_silent_track(const Order& order, BlockIndex block, const Layout& layout);
 
   PictureReel pictures_;

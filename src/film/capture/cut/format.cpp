@@ -188,6 +188,7 @@ std::optional<Format> find_format(PictureReel& reel, const Backlog& sound, Date 
   for (const FeedPacket& packet : packets) {
     if (packet.arrival <= until) latest = &packet;
   }
+  format.set_programme(latest->programme.number);
   choose_tracks(*latest->lineup, sound, until, format);
   try_to_keep(packets, opening, first, stream_kbps, format);
   if (format.keeps_pictures()) {

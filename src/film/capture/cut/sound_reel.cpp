@@ -41,16 +41,21 @@ void SoundReel::add(FeedPacket packet) {
   waiting_.push(std::move(packet));
 }
 
+void SoundReel::drop_before(Date arrival) {
+  const Date oldest = arrival - kMostSkew;
+  while (!waiting_.empty() && waiting_.packets().front().arrival < oldest) waiting_.pop();
+  while (!runs_.empty() && runs_.front().arrival < oldest) runs_.pop_front();
+}
+
 void SoundReel::wind_to(Date arrival) {
   while (!waiting_.empty() && waiting_.packets().front().arrival < arrival + kMostSkew) {
     const FeedPacket packet = waiting_.pop();
     try {
-      if (packet.arrival > arrival - kMostSkew) decode(packet);
+      decode(packet);
     } catch (const Error&) {
       chain_.clear();  // a damaged frame may claim any format, and is then recorded as silence
     }
   }
-  while (!runs_.empty() && runs_.front().arrival < arrival - kMostSkew) runs_.pop_front();
 }
 
 void SoundReel::decode(const FeedPacket& packet) {

@@ -15,7 +15,9 @@ class SoundReel {
   using Samples = std::array<std::vector<float>, 2>;
 
   void add(FeedPacket packet);
-  // Keeps at hand the sound that came with pictures of about this date, and drops what is older.
+  // Drops the sound that came too long before pictures of this date to belong with them.
+  void drop_before(Date arrival);
+  // Has at hand the sound that came with pictures of up to this date.
   void wind_to(Date arrival);
 
   // Whether the sound at hand begins before that time, and ends after it.

@@ -77,7 +77,7 @@ FeedPacket FeedReader::next() {
 
 std::optional<FeedPacket> FeedReader::next_of_stretch() {
   while (format_ || open()) {
-    while (!unlabelled_.empty() && !awaits_a_table()) {
+    while (!unlabelled_.empty() && !awaits_an_earlier_programme()) {
       FeedPacket packet = std::move(unlabelled_.front());
       unlabelled_.pop_front();
       if (label(*format_->streams[packet.coded->stream_index], packet)) return packet;
@@ -105,16 +105,32 @@ Loss FeedReader::loss_of(const AVPacket& coded) {
                                                               : continuity.loss_at(position);
 }
 
-// The first that is known to have a picture, or null.
-const AVProgram* FeedReader::programme() const {
+// Its PID.
+std::optional<int> FeedReader::picture_of(const AVProgram& programme) const {
+  const std::vector pictures = streams_of(*format_, programme, AVMEDIA_TYPE_VIDEO);
+  return pictures.empty() ? std::nullopt : std::optional(pictures.front()->id);
+}
+
+// The first that is known to list a picture, or null.
+const AVProgram* FeedReader::first_listed() const {
   for (const AVProgram* each : std::span(format_->programs, format_->nb_programs)) {
-    if (!streams_of(*format_, *each, AVMEDIA_TYPE_VIDEO).empty()) return each;
+    if (picture_of(*each)) return each;
   }
   return nullptr;
 }
 
+// The first whose picture has ever been sent, if any has. A multiplex that has been filtered may
+// keep the tables of programmes that it has lost.
+const AVProgram* FeedReader::programme() const {
+  for (const AVProgram* each : std::span(format_->programs, format_->nb_programs)) {
+    const std::optional<int> picture = picture_of(*each);
+    if (picture && transport_.has_carried(*picture)) return each;
+  }
+  return first_listed();
+}
+
 // Whether an earlier programme may yet turn out to have a picture.
-bool FeedReader::awaits_a_table() const {
+bool FeedReader::awaits_an_earlier_programme() const {
   const AVProgram* first = programme();
   if (first == nullptr || first->id == programme_number_ ||
       heard_at_ > unlabelled_.front().arrival + kPatienceForATable) {
@@ -122,7 +138,9 @@ bool FeedReader::awaits_a_table() const {
   }
   const std::span programmes(format_->programs, format_->nb_programs);
   return std::any_of(programmes.begin(), std::ranges::find(programmes, first),
-                     [](const AVProgram* earlier) { return earlier->nb_stream_indexes == 0; });
+                     [this](const AVProgram* earlier) {
+                       return earlier->nb_stream_indexes == 0 || picture_of(*earlier);
+                     });
 }
 
 // Until the demultiplexer is open, any PID may turn out to be recorded.
@@ -140,6 +158,7 @@ bool FeedReader::label(const AVStream& stream, FeedPacket& packet) {
   const AVProgram* first = programme();
   if (first == nullptr) return false;
   programme_number_ = first->id;
+  packet.programme = {first->id, first != first_listed()};
   Lineup lineup;
   for (const AVStream* sound : streams_of(*format_, *first, AVMEDIA_TYPE_AUDIO)) {
     if (sound == &stream) packet.sound_track = lineup.size();
@@ -150,7 +169,7 @@ bool FeedReader::label(const AVStream& stream, FeedPacket& packet) {
   if (!lineup_ || *lineup_ != lineup) lineup_ = std::make_shared<Lineup>(std::move(lineup));
   packet.lineup = lineup_;
   packet.codec = stream.codecpar->codec_id;
-  picture_pid_ = streams_of(*format_, *first, AVMEDIA_TYPE_VIDEO).front()->id;
+  picture_pid_ = picture_of(*first).value_or(-1);
   return packet.sound_track || stream.id == picture_pid_;
 }
 

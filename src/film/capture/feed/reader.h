@@ -19,10 +19,16 @@ struct SoundStream {
 // The sound that a programme's table lists.
 using Lineup = std::vector<SoundStream>;
 
+struct Programme {
+  int number = 0;
+  bool stands_in = false;  // for an earlier one, whose picture is listed but has never been sent
+};
+
 // One coded picture, or one frame of sound, of a feed's first programme.
 struct FeedPacket {
   std::optional<std::size_t> sound_track;  // its place in the lineup. Empty for a picture
   AVCodecID codec = AV_CODEC_ID_NONE;
+  Programme programme;
   std::shared_ptr<const Lineup> lineup;
   std::optional<int> channel;  // the only one that is wanted, once the sound has been given a track
   Date arrival;
@@ -54,8 +60,10 @@ class FeedReader {
   bool open();
   std::optional<FeedPacket> next_of_stretch();
   Loss loss_of(const AVPacket& coded);
+  std::optional<int> picture_of(const AVProgram& programme) const;
+  const AVProgram* first_listed() const;
   const AVProgram* programme() const;
-  bool awaits_a_table() const;
+  bool awaits_an_earlier_programme() const;
   bool records(int pid) const;
   bool label(const AVStream& stream, FeedPacket& packet);
 

@@ -79,6 +79,7 @@ void Transport::pass(ByteView packet) {
   constexpr int kServicesPid = 0x11;
   const int pid = ts::pid_of(packet);
   const ByteView payload = ts::payload_of(packet);
+  if (!payload.empty()) carried_.set(pid);
   if (ts::begins_unit(packet) && payload.size() >= ts::kStartCode.size() &&
       std::ranges::equal(payload.first(ts::kStartCode.size()), ts::kStartCode)) {
     streams_.try_emplace(pid);

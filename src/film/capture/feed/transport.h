@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "film/capture/feed/continuity.h"
 #include "film/capture/feed/table_watch.h"
 #include "film/media/ts/libav.h"
@@ -23,6 +25,7 @@ class Transport {
 
   std::int64_t position() const { return position_; }  // how many bytes have been read
   Continuity& stream(int pid) { return streams_[pid]; }
+  bool has_carried(int pid) const { return carried_.test(pid); }  // a payload, even if scrambled
 
  private:
   ByteView next_packet(ByteView& bytes);
@@ -31,6 +34,7 @@ class Transport {
   media::av::Source source_;
   TableWatch tables_;
   std::map<int, Continuity> streams_;
+  std::bitset<1 << 13> carried_;
   Bytes heard_;
   // Some senders put a time or parity between packets. Empty while the packets' places are unknown.
   std::optional<std::size_t> spacing_ = 0;
