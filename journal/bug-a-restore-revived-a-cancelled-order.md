@@ -9,6 +9,9 @@
 **Fix.** `stop` keeps the order, as called off. Recorders merge that into a restored copy, and put back the correction.
 Another cure was built too, and passed the tester's script: `stop` marked the order's id as purged, which servers and access nodes keep on disk. It was dropped, since it is safe only before an order's start. A later order may be the restored copy of one that has recorded since, and the mark would erase that title.
 
-**Limit.** Recorders keep this in memory, so one of them must run from the loss until the restore. `restore` does not list the orders that they then change.
+**Second fix.** Recorders keep all that in memory, so the order still returned if every one of them restarted before the restore. A call-off now also marks as purged an id that belongs to no title: the order's, with its last bit turned. That is the dropped cure without its danger. `restore` calls off each waiting order that has a mark, and lists those and the rest.
+A note in the servers' logs would not do, by reading: a server deletes a log that the catalog does not list, and an order may wait for weeks.
 
-**Test.** `test_a_restore_undoes_neither_a_finished_order_nor_a_correction`.
+**Cost.** One small key for each call-off, for good. A newer order that has not begun is still only in the store and the recorders' memory.
+
+**Test.** `test_a_restore_undoes_neither_a_finished_order_nor_a_correction`, and `test_a_cancellation_outlasts_the_store_and_both_recorders`.

@@ -85,15 +85,16 @@ def test_status_fails_on_a_lost_store_that_had_only_an_order(cluster):
     assert "239.1.1.1" in cluster.kvod("capture", "list", "--json").stdout
 
 
-@pytest.mark.xfail(strict=True, reason="recorders remember a cancellation only while they run")
 def test_a_cancellation_outlasts_the_store_and_both_recorders(cluster, tmp_path):
     cluster.kvod("capture", "udp://239.1.1.1:5000", "--name", TITLE, "--from", "2099-01-01")
+    cluster.kvod("capture", "udp://239.1.1.2:5000", "--name", "Wanted", "--from", "2099-01-01")
     cluster.kvod("backup", tmp_path / "backup")
     cluster.kvod("capture", "stop", TITLE)
     cluster.switch_off("recorder:0", "recorder:1")
     cluster.empty_the_store()
     cluster.switch_on("recorder:0", "recorder:1")
-    cluster.kvod("restore", tmp_path / "backup")
+    restored = cluster.json("restore", tmp_path / "backup")
+    assert (restored["orders_called_off"], restored["orders_waiting"]) == ([TITLE], ["Wanted"])
     cluster.wait_until_healthy()
     assert "239.1.1.1" not in cluster.kvod("capture", "list", "--json").stdout
 

@@ -33,6 +33,10 @@ bool is_held(const Order& order) {
   return std::ranges::any_of(order.feeds(), &Order::Feed::is_held);
 }
 
+// Nodes keep the marks of purges on their disks, so this one outlasts the store. Orders have odd
+// ids, so it is no recording's, and erases nothing if a recorder turns out to hold the programme.
+TitleId mark_of_a_call_off(std::uint64_t order) { return TitleId{order ^ 1}; }
+
 }  // namespace
 
 Stage stage_of(const Order& order, Date now) {
@@ -173,11 +177,31 @@ std::optional<Order> Orders::amend(std::uint64_t id, const std::function<void(Or
     Order order = decode(stored->value);
     change(order);
     check(order);
-    const store::Json write = store::when({store::has_value(key, stored->value)},
-                                          {store::put(key, store::versioned(order))});
+    std::vector puts(1, store::put(key, store::versioned(order)));
+    if (const TitleId mark = mark_of_a_call_off(id); order.called_off()) {
+      puts.push_back(store::put(store::keys::purged(mark), store::encode(mark)));
+    }
+    const store::Json write = store::when({store::has_value(key, stored->value)}, puts);
     if (store::held(client_->commit({write}).results.at(0))) return order;
   }
   return std::nullopt;
+}
+
+std::vector<Order> Orders::repeat_call_offs() {
+  std::vector<Order> unbegun;
+  const auto waits = [](const Order& order) {
+    return !order.called_off() && !order.has_format() && !is_held(order);
+  };
+  const auto call_off = [&](Order& order) {
+    if (waits(order)) order.set_called_off(true);
+  };
+  // The recorders report an order that cannot be read.
+  for (const Order& order : read([](const std::string&) {})) {
+    if (!waits(order)) continue;
+    const bool is_marked = is_purged(raw(mark_of_a_call_off(order.id())));
+    unbegun.push_back(is_marked ? amend(order.id(), call_off).value_or(order) : order);
+  }
+  return unbegun;
 }
 
 void Orders::erase(std::uint64_t id) {

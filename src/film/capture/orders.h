@@ -56,6 +56,9 @@ class Orders {
   bool is_purged(std::uint64_t id);
   // The result, or nothing if the order has been erased. `change` must be harmless twice.
   std::optional<Order> amend(std::uint64_t id, const std::function<void(Order&)>& change);
+  // After a restore, calls off again whatever had been called off since the backup. Returns all the
+  // orders that were waiting, as they are now.
+  std::vector<Order> repeat_call_offs();
   void erase(std::uint64_t id);
 
  private:

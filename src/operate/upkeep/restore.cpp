@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/core/inventory.h"
+#include "film/capture/orders.h"
 #include "film/media/asset_folder.h"
 #include "film/replication/peer.h"
 #include "operate/cluster/credentials.h"
@@ -112,11 +113,17 @@ Restoration restore(const cluster::Cluster& cluster,
 
   const store::StoreConfig config = cluster::store_config(cluster);
   Restoration done;
+  const auto review_orders = [&] {
+    for (const capture::Order& order : capture::Orders(config).repeat_call_offs()) {
+      (order.called_off() ? done.orders_called_off : done.orders_waiting).push_back(order.name());
+    }
+  };
   if (file) {
     done.restored =
         store::restore(config, *file, running, [&](const store::CatalogChanges& changes) {
           store::Client client(config, 15s);
           store::note_that_a_node_is_awaited(client);
+          review_orders();
           // The backup has the attachments of every other title.
           done.without_attachments = bring_back_attachments(cluster, [&](const Title& title) {
             return std::ranges::binary_search(changes.added, title.name) ||
@@ -126,6 +133,7 @@ Restoration restore(const cluster::Cluster& cluster,
         });
   } else {
     done.restored = store::restore_from_nodes(config, running);
+    review_orders();
     done.without_attachments = bring_back_attachments(cluster, [](const Title&) { return true; });
   }
   std::ranges::copy(off, std::back_inserter(done.restored.unheard));
