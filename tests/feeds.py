@@ -3,8 +3,10 @@
 import contextlib
 import ipaddress
 import socket
+import re
 import subprocess
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -59,6 +61,27 @@ def order(cluster: Cluster, url: str, *flags: object, name: str = TITLE) -> None
     """Returns once both recorders are listening."""
     cluster.kvod("capture", url, "--name", name, *flags)
     wait_until(lambda: all(name in figures(cluster, number, "blocks") for number in (0, 1)))
+
+
+def extend(cluster: Cluster) -> bool:
+    """By ten minutes. False if the order was too near its end by the time that the command ran."""
+    done = cluster.kvod("capture", "extend", TITLE, 600, expect=None)
+    assert done.returncode == 0 or re.search("too late|nothing called", done.stderr), done.stderr
+    return done.returncode == 0
+
+
+def order_and_extend(cluster: Cluster, url: str, left_s: int,
+                     between: Callable[[], object] = lambda: None) -> None:
+    """Returns when the end that the order had at first is at most `left_s` away."""
+    for length in left_s, 4 * left_s, 16 * left_s:
+        order(cluster, url, "--for", length)
+        ends_by = time.monotonic() + length
+        between()
+        if extend(cluster):
+            return time.sleep(max(0, ends_by - left_s - time.monotonic()))
+        cluster.kvod("capture", "stop", TITLE)
+        wait_until(lambda: not any(figures(cluster, number, "blocks") for number in (0, 1)))
+    raise AssertionError("every extension was too late")
 
 
 def figures(cluster: Cluster, recorder: int, which: str) -> dict[str, Any]:

@@ -6,7 +6,7 @@ import pytest
 
 from browsers import Page, chromium, hls_js_in_chromium
 from feeds import (BROADCAST, CLOSED_GROUPS, figures, frames_stored, free_group, listed, make_feed,
-                   on_air, order)
+                   on_air, order, order_and_extend)
 from film_checks import assert_sound_in_step, ffmpeg
 from harness import Cluster, wait_until
 from players import CableBox, hls_url, rtsp_url
@@ -28,8 +28,7 @@ def exported_frames(cluster, film):
 def test_no_frame_is_lost_with_a_recorder_or_a_server_and_it_becomes_a_film(cluster, tmp_path):
     seconds = 30
     feed, url = make_feed(tmp_path, seconds, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
-    order(cluster, url, "--for", 20)
-    cluster.kvod("capture", "extend", TITLE, 600)
+    order_and_extend(cluster, url, 20)
     with on_air(feed, url, wraps_after_s=10) as sender:
         wait_until(lambda: frames_stored(cluster) > 6 * FPS and listed(cluster))
         assert listed(cluster)["state"] == "recording"

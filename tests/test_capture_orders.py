@@ -9,7 +9,8 @@ from unittest import mock
 
 import pytest
 
-from feeds import CLOSED_GROUPS, frames_stored, free_group, listed, make_feed, on_air, order
+from feeds import (CLOSED_GROUPS, extend, frames_stored, free_group, listed, make_feed, on_air,
+                   order, order_and_extend)
 from harness import ROOT, wait_until
 from machines import MEMBERS, Machines
 from viewing import FPS, TITLE, decode_numbers
@@ -30,35 +31,41 @@ def feed(cluster, tmp_path):
     return make_feed(tmp_path, SECONDS, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
 
 
-def assert_it_becomes_a_whole_film(cluster):
+def assert_it_becomes_a_whole_film(cluster, seconds=SECONDS):
     cluster.kvod("capture", "stop", TITLE)
     wait_until(lambda: listed(cluster)["state"] == "on view")
     cluster.kvod("export", TITLE, "--output", cluster.folder / "film.ts")
-    sent = list(range(SECONDS * FPS))
+    sent = list(range(seconds * FPS))
     assert decode_numbers("-i", cluster.folder / "film.ts")[:len(sent)] == sent
 
 
-def test_a_recorder_that_was_cut_off_does_not_undo_an_extension(tmp_path):
-    film = make_feed(tmp_path, SECONDS, CLOSED_GROUPS)
-    with Walled(tmp_path, "--recorders", 2) as cluster:
+def extend_behind_a_recorders_back(folder, length):
+    """False if the machine was too slow to get that far within an order of this length."""
+    folder.mkdir()
+    film = make_feed(folder, length + 5, CLOSED_GROUPS)
+    with Walled(folder, "--recorders", 2) as cluster:
         url = f"udp://{free_group(cluster)}"
-        order(cluster, url, "--for", 25)
+        order(cluster, url, "--for", length)
         with on_air(film, url, wraps_after_s=10, under=cluster.enter) as sender:
             wait_until(lambda: listed(cluster))
             cluster.drop(*(f"ip saddr {cluster.ip('recorder:1')} ip daddr {cluster.ip(member)}"
                            for member in MEMBERS))
-            cluster.kvod("capture", "extend", TITLE, 600)
-            wait_until(lambda: frames_stored(cluster) > 26 * FPS)
+            if not extend(cluster):
+                return False
+            wait_until(lambda: frames_stored(cluster) > (length + 1) * FPS)
             cluster.drop()
             sender.wait()
-        wait_until(lambda: frames_stored(cluster) > 40 * FPS)
-        assert_it_becomes_a_whole_film(cluster)
+        wait_until(lambda: frames_stored(cluster) > (length + 15) * FPS)
+        assert_it_becomes_a_whole_film(cluster, length + 5)
+    return True
+
+
+def test_a_recorder_that_was_cut_off_does_not_undo_an_extension(tmp_path):
+    assert any(extend_behind_a_recorders_back(tmp_path / str(each), each) for each in (25, 100))
 
 
 def test_a_backup_from_before_the_start_and_an_extension_undoes_neither(cluster, feed, tmp_path):
-    order(cluster, feed[1], "--for", 20)
-    cluster.kvod("backup", tmp_path / "backup")
-    cluster.kvod("capture", "extend", TITLE, 600)
+    order_and_extend(cluster, feed[1], 20, lambda: cluster.kvod("backup", tmp_path / "backup"))
     with on_air(*feed, wraps_after_s=10) as sender:
         wait_until(lambda: listed(cluster))
         cluster.empty_the_store()
