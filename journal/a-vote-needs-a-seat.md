@@ -17,7 +17,7 @@ The bugs are in [voters that were assumed](bug-voters-that-were-assumed.md) and 
 | No command: give lost disks up after some time | A late disk and a lost one look alike for any length of time, and the wrong guess publishes slates over pictures that exist |
 | Take the seat from every log at a restart, which would also stop old disks | After a power cut nobody would be left to seat anybody, and one restart beside one absence would halt the recording |
 
-None of these was built. The last leaves a bug open: an old copy of a disk has a seat, and votes on the eight blocks after its end. `Seat.ExpectedToFail*` shows it.
+None of these was built. The last leaves a bug open: an old copy of a disk has a seat, and votes on the eight blocks after its end. `Seat.ExpectedToFail*` shows it, and [a later fix](bug-restarted-recorder-wrote-slates-too-soon.md) narrows the harm.
 
 **Wrong at first.** The first two were found by a model as tester, and the rest by reading.
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import signal
 import struct
 import subprocess
 import time
@@ -61,10 +62,10 @@ def orders(cluster):
     return {one["name"]: one for one in cluster.json("capture", "list")["captures"]}
 
 
-def pictures_of_the_film(cluster, name=TITLE):
+def pictures_of_the_film(cluster, name=TITLE, count=len(SENT)):
     wait_until(lambda: listed(cluster, name).get("state") == "on view")
     cluster.kvod("export", name, "--output", cluster.folder / f"{name}.ts")
-    return decode_numbers("-i", cluster.folder / f"{name}.ts")[:len(SENT)]
+    return decode_numbers("-i", cluster.folder / f"{name}.ts")[:count]
 
 
 def await_trouble(cluster, words):
@@ -155,6 +156,46 @@ def test_after_a_power_cut_empty_disks_vote_only_on_the_operators_word(cluster, 
         for log, disk in away.items():
             disk.rename(log)
     assert pictures_of_the_film(cluster) == SENT
+
+
+def test_a_recorder_that_restarts_waits_for_a_twin_that_is_held_up(cluster, tmp_path):
+    seconds = 20
+    film, url = make_feed(tmp_path, seconds, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
+    order(cluster, url)
+    with on_air(film, url, 100) as sender:
+        wait_until(lambda: all(figures(cluster, number, "blocks")[TITLE] > 2 for number in (0, 1)))
+        cluster.running["recorder:1"].send_signal(signal.SIGSTOP)
+        try:
+            cluster.switch_off("recorder:0")
+            cluster.switch_on("recorder:0")
+            time.sleep(10)
+        finally:
+            cluster.running["recorder:1"].send_signal(signal.SIGCONT)
+        sender.wait()
+    cluster.kvod("capture", "stop", TITLE)
+    assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
+
+
+def test_an_old_disk_and_one_that_was_away_wait_for_the_third_voter(cluster, tmp_path):
+    seconds = 12
+    film, url = make_feed(tmp_path, seconds, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
+    order(cluster, url)
+    with on_air(film, url, 100) as sender:
+        wait_until(lambda: listed(cluster))
+        cluster.switch_off("server:2")
+        log = logs(cluster)[1]
+        old = log.read_bytes()
+        most_in_the_copy = frames_stored(cluster) + FPS
+        sender.wait()
+    wait_until(lambda: frames_stored(cluster) >= seconds * FPS)
+    cluster.switch_off(*RECORDERS, "server:0", "server:1")
+    cluster.kvod("capture", "stop", TITLE)
+    log.write_bytes(old)
+    cluster.switch_on_and_wait(*RECORDERS, "server:1", "server:2")
+    await_trouble(cluster, "behind the air")
+    assert frames_stored(cluster) <= most_in_the_copy
+    cluster.switch_on("server:0")
+    assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
 
 
 def test_a_voter_that_stays_away_is_replaced_and_drain_leaves_two_that_can_vote(tmp_path, film):

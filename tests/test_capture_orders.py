@@ -9,8 +9,8 @@ from unittest import mock
 
 import pytest
 
-from feeds import (CLOSED_GROUPS, extend, frames_stored, free_group, listed, make_feed, on_air,
-                   order, order_and_extend)
+from feeds import (CLOSED_GROUPS, extend, figures, frames_stored, free_group, listed, make_feed,
+                   on_air, order, order_and_extend)
 from harness import ROOT, wait_until
 from machines import MEMBERS, Machines
 from viewing import FPS, TITLE, decode_numbers
@@ -104,6 +104,26 @@ def test_a_cancellation_outlasts_the_store_and_both_recorders(cluster, tmp_path)
     assert (restored["orders_called_off"], restored["orders_waiting"]) == ([TITLE], ["Wanted"])
     cluster.wait_until_healthy()
     assert "239.1.1.1" not in cluster.kvod("capture", "list", "--json").stdout
+
+
+def test_stop_clears_an_order_that_a_restore_brought_back_after_its_purge(cluster, tmp_path):
+    film, url = make_feed(tmp_path, 6, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
+    order(cluster, url)
+    cluster.kvod("backup", tmp_path / "backup")
+    with on_air(film, url, wraps_after_s=100):
+        wait_until(lambda: listed(cluster))
+    cluster.kvod("titles", "retire", TITLE)
+    cluster.kvod("titles", "purge", TITLE)
+    wait_until(lambda: not any(figures(cluster, number, "blocks") for number in (0, 1)))
+    cluster.empty_the_store()
+    cluster.kvod("restore", tmp_path / "backup")
+    wait_until(lambda: figures(cluster, 0, "blocks"))
+    with on_air(film, url, wraps_after_s=100):
+        wait_until(lambda: "clears this" in cluster.kvod("status", "--json", expect=None).stdout)
+    wait_until(lambda: cluster.json("capture", "list")["captures"][0]["state"] != "held")
+    cluster.kvod("capture", "stop", TITLE)
+    assert not cluster.json("capture", "list")["captures"]
+    cluster.wait_until_healthy()
 
 
 def test_an_order_outlasts_the_store_and_both_recorders_with_no_backup(cluster, feed):

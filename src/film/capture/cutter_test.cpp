@@ -351,6 +351,48 @@ TEST(Continuity, PassesFillerThoughItRepeatsItself) {
   EXPECT_EQ(passed, sent);
 }
 
+// Two pictures, each of data and then filler.
+std::vector<Bytes> padded_pictures(int data, int filler) {
+  std::vector<Bytes> packets;
+  for (int number = 0; number <= 2 * (data + filler); ++number) {
+    const int place = number % (data + filler);
+    Bytes& packet = packets.emplace_back(kPacketBytes, 0xFF);
+    packet[1] = place == 0 ? 0x40 : 0;
+    packet[3] = 0x10 | number % 16;
+    if (place < data) packet.back() = number;
+  }
+  return packets;
+}
+
+std::pair<Bytes, Loss> pass_all(const std::vector<Bytes>& packets) {
+  Continuity continuity;
+  Bytes passed;
+  for (const Bytes& packet : packets) continuity.pass(packet, 0, passed);
+  return {passed, continuity.loss_at(std::ssize(passed))};
+}
+
+TEST(Continuity, NotesALossThatFillerFollows) {
+  for (int filler = 20; filler < 60; ++filler) {
+    for (int lost = 1; lost < 15; ++lost) {
+      std::vector<Bytes> packets = padded_pictures(10, filler);
+      const auto last_data = packets.begin() + filler + 19;
+      packets.erase(last_data, last_data + lost);
+      ASSERT_NE(pass_all(packets).second, Loss::kNone) << filler << " " << lost;
+    }
+  }
+}
+
+TEST(Continuity, DropsACopyThatComesAmidFiller) {
+  const std::vector<Bytes> sent = padded_pictures(5, 60);
+  for (int first = 59; first < 70; ++first) {
+    for (int delay = 14; delay < 50; ++delay) {
+      std::vector<Bytes> packets = sent;
+      packets.insert(packets.begin() + first + delay, &sent[first], &sent[first + 7]);
+      ASSERT_TRUE(pass_all(packets) == pass_all(sent)) << first << " " << delay;
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Groups, AFeed, testing::Values(12, 40));
 
 }  // namespace

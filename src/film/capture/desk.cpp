@@ -172,7 +172,8 @@ std::optional<Order> Desk::stop(const std::string& name) {
   const std::optional<Order> stopped = amend(find(name), [&](Order& stored) {
     stored.set_called_off(!stored.has_format() && stage_of(stored, now_) != Stage::kHeld);
     // Once it should have begun, a recorder may yet say that it holds some, and then needs the end.
-    if (stored.called_off() && ms_of(after(now_, kNoticeOfAStop)) <= stored.from_ms()) return;
+    stored.set_is_void(stored.called_off() && ms_of(now_) < stored.from_ms());
+    if (stored.is_void()) return;
     stored.set_until_ms(std::min(stored.until_ms(), ms_of(after(now_, kNoticeOfAStop))));
     stored.set_stopped(true);
   });

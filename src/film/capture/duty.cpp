@@ -10,6 +10,9 @@ constexpr Seconds kListenEarly = 10;  // so that the decoder has had a key frame
 constexpr Seconds kListenLate = 5;    // for the last block's pictures and sound
 // Until its end is a fact, an order may have been extended without this recorder's knowledge.
 constexpr Seconds kListenInDoubt = 120;
+constexpr Seconds kSameStart = 0.5;
+constexpr Seconds kTimeToNote = 3;  // for a recorder to read an order, or say what it holds of one
+constexpr Seconds kAwaitAnEarlierStart = 30;  // since the recorder that has it may be dead
 
 }  // namespace
 
@@ -19,7 +22,8 @@ bool names(const Order& order, std::uint32_t recorder) {
 
 bool needs_a_take(const Order& order, Date now, bool has_heard) {
   if (order.has_finished_ms()) return false;
-  return order.has_format() || has_heard || (!order.called_off() && needs_its_feed(order, now));
+  return order.has_format() || (has_heard && !order.is_void()) ||
+         (!order.called_off() && needs_its_feed(order, now));
 }
 
 bool needs_its_feed(const Order& order, Date now) {
@@ -73,14 +77,24 @@ bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
   return false;
 }
 
-bool note_holding(Order& order, std::uint32_t recorder, bool has_heard) {
+bool note_holding(Order& order, std::uint32_t recorder, std::optional<Date> since) {
+  const std::int64_t since_ms = since && !order.is_void() ? ms_of(*since) : 0;
   auto& feeds = *order.mutable_feeds();
   const auto own = std::ranges::find(feeds, recorder, &Order::Feed::recorder);
-  if (order.has_format() || own == feeds.end() || own->is_held() == has_heard) return false;
-  own->set_is_held(has_heard);
+  if (order.has_format() || own == feeds.end() || own->held_since_ms() == since_ms) return false;
+  own->set_held_since_ms(since_ms);
   order.set_deals(order.deals() + 1);
-  if (has_heard) order.clear_called_off();
+  if (since_ms != 0) order.clear_called_off();
   return true;
+}
+
+Seconds wait_before_settling(const Order& stored, Date listening_since, Date held_since) {
+  const auto holds_more = [&](const Order::Feed& feed) {
+    return feed.held_since_ms() != 0 &&
+           feed.held_since_ms() < ms_of(after(held_since, -kSameStart));
+  };
+  if (std::ranges::any_of(stored.feeds(), holds_more)) return kAwaitAnEarlierStart;
+  return listening_since > after(date_of_ms(stored.from_ms()), kTimeToNote) ? kTimeToNote : 0;
 }
 
 bool hand_over_vote(Order& stored, const Order& known, ServerId from, ServerId to,

@@ -27,7 +27,10 @@ bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
 
 // Notes whether `recorder` holds some of a programme that has no format yet, so that nobody takes
 // its order for one that has recorded nothing. Returns whether the order has changed.
-bool note_holding(Order& order, std::uint32_t recorder, bool has_heard);
+bool note_holding(Order& order, std::uint32_t recorder, std::optional<Date> since);
+// The format fixes where the title begins. So a recorder that could settle it waits so long for
+// one that has, or may have, an earlier start.
+Seconds wait_before_settling(const Order& stored, Date listening_since, Date held_since);
 
 // Gives one server's vote to another in `stored`, unless its voters are no longer those of `known`.
 // `drawn` is random, so that no two sets of voters have one term, even across a restore.

@@ -46,11 +46,33 @@ TEST(Duty, WhatARecorderHoldsOutweighsACallOffUntilThatRecorderRestarts) {
   EXPECT_FALSE(needs_a_take(called_off, kNow, false));
   EXPECT_TRUE(needs_a_take(called_off, later, true));
   Order order = called_off;
-  EXPECT_TRUE(note_holding(order, 1, true));
+  EXPECT_TRUE(note_holding(order, 1, kNow));
   merge(called_off, order);
   EXPECT_EQ(stage_of(order, later), Stage::kHeld);
-  EXPECT_TRUE(note_holding(order, 1, false));
+  EXPECT_TRUE(note_holding(order, 1, std::nullopt));
   EXPECT_EQ(stage_of(order, later), Stage::kMissed);
+}
+
+TEST(Duty, NothingThatIsHeardOutweighsACallOffFromBeforeTheStart) {
+  Order unaware = order_of_a_minute();
+  Order stored = unaware;
+  stored.set_called_off(true);
+  stored.set_is_void(true);
+  EXPECT_FALSE(note_holding(stored, 1, kNow));
+  EXPECT_TRUE(note_holding(unaware, 1, kNow));
+  merge(stored, unaware);
+  EXPECT_EQ(stage_of(unaware, kNow), Stage::kCalledOff);
+  EXPECT_FALSE(needs_a_take(unaware, kNow, true));
+}
+
+TEST(Duty, TheRecorderThatHoldsTheEarlierStartSettlesTheFormat) {
+  Order order = order_of_a_minute();
+  const Date restart = after(kNow, 15);
+  EXPECT_GT(wait_before_settling(order, restart, restart), 0);
+  note_holding(order, 0, kNow);
+  note_holding(order, 1, restart);
+  EXPECT_EQ(wait_before_settling(order, kNow, kNow), 0);
+  EXPECT_EQ(wait_before_settling(order, restart, restart), 30);
 }
 
 TEST(Duty, AFeedIsLetGoSoonAfterAnEndThatIsSureAndLaterAfterOneThatMayHaveMoved) {

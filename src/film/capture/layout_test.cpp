@@ -97,6 +97,46 @@ TEST(Layout, TheGroupsOfASlowFeedAreKeptAgainAfterEachStretch) {
   }
 }
 
+// Each clip has a clock of its own, and ends within a group.
+std::vector<Stamp> spliced_clips(const Cadence& cadence) {
+  constexpr int kClip = 57;
+  std::vector<Stamp> stamps;
+  for (int picture = 0; picture < 40 * kClip; ++picture) {
+    const Seconds time = cadence.time_of(picture);
+    const int clip = picture / kClip;
+    stamps.push_back(
+        {to_ticks(time + 1000 * clip), to_date(time), picture % kClip % cadence.frames_per_block});
+  }
+  return stamps;
+}
+
+TEST(Layout, TheWaitsAtSplicesDoNotAddUp) {
+  const Timeline timeline{{25, 25, 1}, {.end = 2000, .live_since = Date()}};
+  const std::vector<Stamp> stamps = spliced_clips(timeline);
+  std::span<const Stamp> left = stamps;
+  Cursor cursor;
+  for (BlockIndex block = 0; block < timeline.blocks(); ++block) {
+    const Layout layout = lay_out(timeline, block, cursor, left, true);
+    cursor = layout.cursor;
+    std::size_t shown = 0;
+    for (const Layout::Frame& frame : layout.frames) {
+      ASSERT_TRUE(!frame.picture || frame.picture == shown++);
+    }
+    left = left.subspan(shown);
+  }
+  EXPECT_GE(stamps.size() - left.size(), 2000 - 38);
+}
+
+TEST(Layout, AClipThatFollowsAHoleIsNotPulledIntoItThoughTheTitleIsBehindTheAir) {
+  const Timeline timeline{{25, 25, 1}, {.end = 2000, .live_since = Date()}};
+  const std::vector<Stamp> stamps = spliced_clips(timeline);
+  Cursor cursor;
+  cursor.set_lead_ms(3000);
+  EXPECT_TRUE(lay_out(timeline, 10, cursor, std::span(stamps).subspan(228), false).cursor.blank());
+  EXPECT_TRUE(
+      lay_out(timeline, 10, cursor, std::span(stamps).subspan(175), false).frames[0].picture);
+}
+
 TEST(Layout, AFastFeedLosesNothing) {
   const Outcome outcome = lay_out_all({}, true, drifting(-400));
   EXPECT_EQ(outcome.pictures, Cadence().frame_at(kLength));

@@ -342,10 +342,12 @@ class Model {
     if (memory.block >= aired()) return;
     const Heard own = memory.heard.contains(memory.block) ? Heard::kAll : Heard::kNothing;
     Request request = request_for(Request::LOOK, memory.block);
-    if (memory.deference.may_bid()) {
-      request.mutable_bid()->set_recorder(recorder.id);
-      request.mutable_bid()->set_whole(own == Heard::kAll);
-    }
+    recording::Bid bid;
+    bid.set_recorder(recorder.id);
+    bid.set_whole(own == Heard::kAll);
+    bid.set_joined_late(lost_votes_ == LostVotes::kMayReturn &&
+                        (memory.heard.empty() || memory.block < *memory.heard.begin()));
+    if (memory.deference.may_bid()) *request.mutable_bid() = bid;
     recording::Look look(kVoters);
     const std::size_t first = random_.below(kVoters);
     for (std::size_t place = first; place < first + kVoters; ++place) {
@@ -354,7 +356,7 @@ class Model {
       if (reply && look.hear(*reply)) break;
     }
     const recording::Sighting& seen = look.sighting();
-    const bool holds_back = memory.deference.holds_back(memory.block, own, seen.outcome, date());
+    const bool holds_back = memory.deference.holds_back(memory.block, bid, seen.outcome, date());
     if (seen.cursor || seen.chosen_until > memory.block + (memory.proposal ? 1 : 2)) {
       go_on(memory, seen.cursor.value_or(memory.cursor));
       memory.block = std::max(memory.block, seen.chosen_until - 2);
@@ -371,7 +373,7 @@ class Model {
     chunk.mutable_cursor()->set_blank(own == Heard::kNothing);
     const std::uint64_t beaten = memory.proposal ? memory.proposal->highest_ballot() : 0;
     memory.proposal.emplace(memory.block, kVoters, Proposal::ballot_after(beaten, random_.next()),
-                            chunk);
+                            chunk, memory.deference.judge_old_logs(bid, date()));
     put_to_the_vote(recorder, memory.order);
   }
 

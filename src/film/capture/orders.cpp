@@ -30,7 +30,8 @@ bool is_sound(const Format& format, const Order& order) {
 }
 
 bool is_held(const Order& order) {
-  return std::ranges::any_of(order.feeds(), &Order::Feed::is_held);
+  return std::ranges::any_of(order.feeds(),
+                             [](const Order::Feed& feed) { return feed.held_since_ms() != 0; });
 }
 
 // Nodes keep the marks of purges on their disks, so this one outlasts the store. Orders have odd
@@ -43,8 +44,8 @@ Stage stage_of(const Order& order, Date now) {
   const bool is_over = now >= date_of_ms(order.until_ms());
   if (order.has_finished_ms()) return Stage::kRecorded;
   if (order.has_format()) return is_over ? Stage::kFinishing : Stage::kRecording;
-  if (is_held(order)) return Stage::kHeld;
   if (order.called_off()) return Stage::kCalledOff;
+  if (is_held(order)) return Stage::kHeld;
   if (is_over) return Stage::kMissed;
   return now < date_of_ms(order.from_ms()) ? Stage::kWaiting : Stage::kNoFeed;
 }
@@ -82,9 +83,10 @@ void merge(const Order& other, Order& order) {
     order.set_deals(other.deals());
     *order.mutable_feeds() = other.feeds();
   }
-  // What a recorder has heard cannot be had again, so that outweighs a call-off.
+  // What a recorder has heard cannot be had again, so that outweighs a later call-off.
+  order.set_is_void(order.is_void() || other.is_void());
   order.set_called_off((order.called_off() || other.called_off()) && !order.has_format() &&
-                       !is_held(order));
+                       (order.is_void() || !is_held(order)));
   order.set_disks_gone_ms(std::max(order.disks_gone_ms(), other.disks_gone_ms()));
   order.set_lost_blocks(std::max(order.lost_blocks(), other.lost_blocks()));
   const auto age = [](const Order& copy) {

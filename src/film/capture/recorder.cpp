@@ -82,7 +82,7 @@ void Recorder::read(Orders& stored) {
     const std::uint64_t id = each.first;
     std::optional<Order> order = each.second;
     const auto take_a_place = [&, known = find(id)](Order& copy) {
-      return note_holding(copy, site_.recorder, known && known->has_heard()) ||
+      return note_holding(copy, site_.recorder, known ? known->held_since() : std::nullopt) ||
              deal_again(copy, site_.recorder, is_within_reach, absent, site_.date());
     };
     const std::string failure = failure_of([&] {
@@ -200,7 +200,7 @@ void Recorder::take_up() {
   const std::scoped_lock lock(mutex_);
   for (auto& [id, job] : jobs_) {
     if (!names(job.order, site_.recorder) ||
-        !needs_a_take(job.order, site_.date(), job.has_heard())) {
+        !needs_a_take(job.order, site_.date(), job.held_since().has_value())) {
       if (job.take) ended.push_back(std::move(job.take));
     } else if (job.take) {
       job.take->amend(job.order, servers_);

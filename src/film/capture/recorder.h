@@ -31,7 +31,9 @@ class Recorder {
     std::string why_unfinished;
     Time tend_at;
 
-    bool has_heard() const { return take && take->figures().has_heard; }
+    std::optional<Date> held_since() const {
+      return take ? take->figures().held_since : std::nullopt;
+    }
   };
 
   void follow(Orders& stored);

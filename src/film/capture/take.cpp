@@ -24,12 +24,13 @@ void rest(Seconds time, const std::stop_token& stop) {
   replication::rest_until(std::chrono::steady_clock::now() + to_duration(time), stop);
 }
 
-recording::Bid bid_for(const Layout& layout, std::uint32_t recorder) {
+recording::Bid bid_for(const Layout& layout, std::uint32_t recorder, bool joined_late) {
   const auto has_a_picture = [](const Layout::Frame& frame) { return frame.picture.has_value(); };
   recording::Bid bid;
   bid.set_recorder(recorder);
   bid.set_pictures(std::ranges::count_if(layout.frames, has_a_picture));
   bid.set_whole(heard_of(layout.cursor) == Heard::kAll);
+  bid.set_joined_late(joined_late && !bid.whole());
   return bid;
 }
 
@@ -113,6 +114,13 @@ Troubles Take::troubles() const {
   return troubles;
 }
 
+// Call it with the lock held.
+bool Take::is_joining_at(BlockIndex block) const {
+  const Timeline timeline = timeline_of(order_);
+  return !hearing_.whole_until && began_ > date_of_ms(order_.format().live_since_ms()) &&
+         air_date(timeline, timeline.first_frame(block)) < after(began_, kLongestJoin);
+}
+
 // A recorder can stand in for its twin only while it has the whole of the blocks that are stored.
 std::optional<Trouble> Take::trouble_of_hearing(const std::string& losses) const {
   const Timeline timeline = timeline_of(order_);
@@ -121,8 +129,7 @@ std::optional<Trouble> Take::trouble_of_hearing(const std::string& losses) const
           ? fmt::format("audio track {} is missing, damaged or too far behind its pictures",
                         *hearing_.silent_track + 1)
           : "pictures are missing, damaged or cannot be decoded";
-  if (!hearing_.whole_until && began_ > date_of_ms(order_.format().live_since_ms()) &&
-      air_date(timeline, timeline.first_frame(figures_.blocks)) < after(began_, kLongestJoin)) {
+  if (is_joining_at(figures_.blocks)) {
     return Trouble{
         "feed_incomplete",
         fmt::format(
@@ -205,19 +212,36 @@ void Take::listen() {
 
 // The first recorder to store a format wins. The feed piles up meanwhile.
 void Take::await_format(const std::stop_token& stop) {
+  std::optional<Date> able_since;
   for (Order own = order(); !own.has_format(); own = order()) {
     rest(kBetweenLooks, stop);
     listen();
     const std::optional<Format> format =
         cutter_.survey(date_of_ms(own.from_ms()), own.stream_kbps());
-    if (!format || format->live_since_ms() >= own.until_ms()) continue;
-    std::unique_lock lock(mutex_);
-    figures_.has_heard = true;
-    lock.unlock();
-    const Order settled = settle_format(own, *format, site_, stop);
-    lock.lock();
-    merge(settled, order_);
+    if (!format) continue;
+    const Date since = date_of_ms(format->live_since_ms());
+    const bool is_wanted = format->live_since_ms() < own.until_ms();
+    hold(is_wanted && !is_unrecordable_ ? std::optional(since) : std::nullopt);
+    if (!is_wanted) continue;
+    const auto is_its_turn = [&](const Order& stored) {
+      const Date now = site_.date();
+      able_since = able_since.value_or(now);
+      return now >= after(*able_since, wait_before_settling(stored, began_, since));
+    };
+    try {
+      const Order settled = settle_format(own, *format, site_, is_its_turn, stop);
+      const std::scoped_lock lock(mutex_);
+      merge(settled, order_);
+    } catch (const Unrecordable&) {
+      is_unrecordable_ = true;
+      throw;
+    }
   }
+}
+
+void Take::hold(std::optional<Date> since) {
+  const std::scoped_lock lock(mutex_);
+  figures_.held_since = since;
 }
 
 void Take::record(const std::stop_token& stop) {
@@ -246,6 +270,9 @@ recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
   const Timeline timeline = timeline_of(own);
   const Date end = air_date(timeline, timeline.first_frame(block + 1));
   const auto since_the_end = [&] { return to_seconds(site_.date() - end); };
+  std::unique_lock asking(mutex_);
+  const bool joined_late = is_joining_at(block);
+  asking.unlock();
   std::optional<Seconds> ready_at;
   std::optional<Cutter::Block> made;
   recording::Chunk chunk;
@@ -259,10 +286,11 @@ recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
 
     const Turn turn{from.writer() == site_.recorder, heard_of(from), heard_of(layout.cursor)};
     recording::Panel& panel = panel_.of(order(), servers(), site_.cluster.keys);
+    const bool is_given_up = ms_of(end) < order().disks_gone_ms();
+    const recording::Bid bid = bid_for(layout, site_.recorder, joined_late && !is_given_up);
     recording::Sighting seen =
-        panel.look(block, deference_.may_bid() ? std::optional(bid_for(layout, site_.recorder))
-                                               : std::nullopt);
-    const bool holds_back = deference_.holds_back(block, turn.own, seen.outcome, site_.date());
+        panel.look(block, deference_.may_bid() ? std::optional(bid) : std::nullopt);
+    const bool holds_back = deference_.holds_back(block, bid, seen.outcome, site_.date());
     // A later block proves that this one was chosen, even if its copies have been lost since.
     if (seen.cursor || seen.chosen_until > block + (made ? 1 : 2)) {
       note_stored(block, layout);
@@ -283,7 +311,8 @@ recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
                                     made->scan);
       *chunk.mutable_cursor() = made->cursor;
     }
-    if (std::optional<Cursor> chosen = panel.propose(block, chunk)) {
+    if (std::optional<Cursor> chosen =
+            panel.propose(block, chunk, deference_.judge_old_logs(bid, site_.date()))) {
       note_stored(block, layout);
       const std::scoped_lock lock(mutex_);
       if (chosen->writer() == site_.recorder) {

@@ -19,7 +19,7 @@ class Take {
     std::uint64_t missing_frames = 0;
     Seconds behind = 0;  // the air, at the end of the last stored block
     bool is_whole = false;
-    bool has_heard = false;  // enough of the programme to give it a format
+    std::optional<Date> held_since;  // if it has enough of the programme to give it a format
 
     bool is_late() const;
   };
@@ -41,6 +41,7 @@ class Take {
     std::optional<std::string> unrecorded_sound;
   };
 
+  bool is_joining_at(BlockIndex block) const;
   std::optional<Trouble> trouble_of_hearing(const std::string& losses) const;  // under the mutex
   void note_stored(BlockIndex block, const Layout& own);
   void run(const std::stop_token& stop);
@@ -48,6 +49,7 @@ class Take {
   ServerAddresses servers() const;
   void listen();
   void await_format(const std::stop_token& stop);
+  void hold(std::optional<Date> since);
   void record(const std::stop_token& stop);
   recording::Sighting store_block(BlockIndex block, const Cursor& from,
                                   const std::stop_token& stop);
@@ -56,6 +58,7 @@ class Take {
   Ports& ports_;
   Cutter cutter_;
   CurrentPanel panel_;
+  bool is_unrecordable_ = false;  // so it holds nothing against a call-off
   Deference deference_;
   Date began_;
   mutable std::mutex mutex_;  // guards the next seven

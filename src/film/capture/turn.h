@@ -3,6 +3,7 @@
 #include "base/core/timeline.h"
 #include "film/capture/feed/clock.h"
 #include "film/recording/bids.h"
+#include "film/recording/proposal.h"
 
 namespace kvod::capture {
 
@@ -49,23 +50,35 @@ class Deference {
   static constexpr Seconds kTimeToBid = 2.5;
   // To a recorder that has heard more, but may be unable to store it.
   static constexpr Seconds kLongest = 10;
+  // For whoever may have a block that was on the air before this recorder listened. Its own backlog
+  // lasts so long at up to 34 Mbit/s.
+  static constexpr Seconds kLongestOfALatecomer = 120;
 
   // One that cannot reach most voters must not hold up one that can.
   bool may_bid() const { return in_touch_since_.has_value(); }
 
+  // A latecomer would put slates over a block that an old log has forgotten. But the voter that
+  // could tell may be gone for good, and to wait for ever would lose the rest of the programme.
+  recording::OldLogs judge_old_logs(const recording::Bid& own, Date now) const {
+    return own.joined_late() && now < after(in_touch_since_.value_or(now), kLongestOfALatecomer)
+               ? recording::OldLogs::kDoubted
+               : recording::OldLogs::kBelieved;
+  }
+
   // Call after each look.
-  bool holds_back(BlockIndex block, Heard own, recording::BidOutcome outcome, Date now) {
+  bool holds_back(BlockIndex block, const recording::Bid& own, recording::BidOutcome outcome,
+                  Date now) {
     if (outcome == recording::BidOutcome::kUnheard) {
       in_touch_since_.reset();
       outbid_.reset();
       return true;
     }
     in_touch_since_ = in_touch_since_.value_or(now);
-    if (own == Heard::kAll) return false;
+    if (own.whole()) return false;
     if (now < after(*in_touch_since_, kTimeToBid)) return true;
     if (outcome == recording::BidOutcome::kBest) return false;
     if (!outbid_ || outbid_->first != block) outbid_ = {block, now};
-    return now < after(outbid_->second, kLongest);
+    return now < after(outbid_->second, own.joined_late() ? kLongestOfALatecomer : kLongest);
   }
 
  private:

@@ -34,11 +34,16 @@ Request roll_call(std::uint64_t term) {
 }  // namespace
 
 Order settle_format(const Order& order, const Format& format, const Site& site,
+                    const std::function<bool(const Order&)>& may_settle,
                     const std::stop_token& stop) {
   const TitleId title{order.id()};
   Order settled = order;
   *settled.mutable_format() = format;
-  encoding(recipe_of(settled), settled.stream_kbps(), 1);  // throws if no picture would fit
+  try {
+    encoding(recipe_of(settled), settled.stream_kbps(), 1);
+  } catch (const Error& does_not_fit) {
+    throw Unrecordable("{}", does_not_fit.what());
+  }
 
   store::Catalog catalog(site.cluster.store);
   const Directory directory = catalog.read_servers();
@@ -62,10 +67,12 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
             recall_order(title_of(settled), directory, site.cluster.keys)) {
       return orders.amend(order.id(), std::bind_front(merge, *noted)).value_or(order);
     }
-    throw Error(
+    throw Unrecordable(
         "it was recorded before a restore brought this order back; `kvod capture stop` clears "
         "this");
   }
+
+  if (present.size() >= recording::majority_of(wanted) && !may_settle(*stored)) return *stored;
 
   std::set<ServerId> voters;
   for (const auto& [server, called] : present) {

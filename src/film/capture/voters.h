@@ -1,14 +1,23 @@
 #pragma once
 
+#include "base/core/error.h"
 #include "film/capture/orders.h"
 #include "film/capture/site.h"
 
 // Which servers vote on a recording. All of these block, and throw Error.
 namespace kvod::capture {
 
+// No wait would let the order be recorded.
+class Unrecordable : public Error {
+ public:
+  using Error::Error;
+};
+
 // Chooses the first voters among the servers that answer and have room, seats them, and stores them
 // with the format, unless the order has one by then. Returns the order as the store has it.
+// `may_settle` is asked about that copy once enough servers have answered.
 Order settle_format(const Order& order, const Format& format, const Site& site,
+                    const std::function<bool(const Order&)>& may_settle,
                     const std::stop_token& stop);
 
 // Gives an absent voter's place to a server that answers and has room, if there is one.

@@ -19,10 +19,17 @@ class Bids {
   // have: one that is at an earlier block has yet to say.
   bool is_outbid(const Bid& bid, int block, Time now) {
     latest_[bid.recorder()] = {bid, block, now};
-    std::erase_if(latest_, [&](const auto& each) { return now - each.second.at > kLasts; });
+    std::erase_if(latest_,
+                  [&](const auto& each) { return now - each.second.at > kLastsAgainstALatecomer; });
     return !bid.whole() && std::ranges::any_of(latest_, [&](const auto& each) {
       const Placed& rival = each.second;
+      if (!bid.joined_late() && now - rival.at > kLasts) return false;
       if (rival.block != block) return rival.block < block;
+      // A latecomer's pictures may belong to a later block.
+      if (bid.joined_late() != rival.bid.joined_late() && bid.pictures() > 0 &&
+          rival.bid.pictures() > 0) {
+        return bid.joined_late();
+      }
       return rival.bid.whole() || rival.bid.pictures() > bid.pictures();
     });
   }
@@ -30,6 +37,8 @@ class Bids {
  private:
   // A recorder that is cutting a block is silent, on a busy machine for several times its length.
   static constexpr Duration kLasts = std::chrono::seconds(3);
+  // One that is silent for longer may only be held up, with the only copy of the block.
+  static constexpr Duration kLastsAgainstALatecomer = std::chrono::seconds(30);
 
   struct Placed {
     Bid bid;

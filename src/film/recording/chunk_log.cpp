@@ -43,7 +43,7 @@ Reply reply_with(Reply::Verdict verdict, std::uint64_t ballot = 0) {
 }  // namespace
 
 ChunkLog::ChunkLog(std::unique_ptr<Medium> medium)
-    : medium_(std::move(medium)), incarnation_(os::fresh_seed()) {
+    : medium_(std::move(medium)), incarnation_(os::fresh_seed()), may_be_old_(medium_->size() > 0) {
   recover();
 }
 
@@ -103,6 +103,7 @@ Reply ChunkLog::answer(const Request& request) {
   }
   const std::scoped_lock lock(mutex_);
   reply.set_chosen_until(chosen_.hull().until);
+  reply.set_may_be_old(may_be_old_);
   if (votes_from_) reply.set_votes_from(*votes_from_);
   return reply;
 }

@@ -80,6 +80,7 @@ class ChunkLog {
   std::unique_ptr<Medium> medium_;
   // Tells this reading of the file from any other, so that a seat goes to the log that was called.
   const std::uint64_t incarnation_;
+  const bool may_be_old_;
   std::mutex writing_;  // held across a sync, and guards the next three
   std::uint64_t end_ = 0;
   std::uint64_t term_ = 0;

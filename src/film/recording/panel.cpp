@@ -64,10 +64,10 @@ Sighting Panel::look(BlockIndex block, const std::optional<Bid>& bid) {
   return look.sighting();
 }
 
-std::optional<Cursor> Panel::propose(BlockIndex block, const Chunk& chunk) {
+std::optional<Cursor> Panel::propose(BlockIndex block, const Chunk& chunk, OldLogs old_logs) {
   const std::uint64_t ballot = Proposal::ballot_after(beaten_.first == block ? beaten_.second : 0,
                                                       static_cast<std::uint32_t>(random_.next()));
-  Proposal proposal(block, threads_.size(), ballot, chunk);
+  Proposal proposal(block, threads_.size(), ballot, chunk, old_logs);
   for (bool moves = true; moves && proposal.state() == Proposal::State::kOpen;) {
     moves = ask(proposal.request(),
                 [&, asked = proposal.request().kind()](std::size_t voter, const auto& reply) {

@@ -6,8 +6,9 @@ std::uint64_t Proposal::ballot_after(std::uint64_t beaten, std::uint32_t drawn) 
   return ((beaten >> 32) + 1) << 32 | drawn;
 }
 
-Proposal::Proposal(BlockIndex block, std::size_t voters, std::uint64_t ballot, Chunk chunk)
-    : voters_(voters), chunk_(std::move(chunk)), highest_(ballot) {
+Proposal::Proposal(BlockIndex block, std::size_t voters, std::uint64_t ballot, Chunk chunk,
+                   OldLogs old_logs)
+    : voters_(voters), old_logs_(old_logs), chunk_(std::move(chunk)), highest_(ballot) {
   request_.set_block(block);
   request_.set_ballot(ballot);
   ask(Request::PREPARE);
@@ -26,13 +27,21 @@ bool Proposal::hear(std::size_t voter, Request::Kind asked, const Reply& reply) 
     ask(Request::TEACH);
     return true;
   }
-  if (reply.verdict() == Reply::ABSTAINS) return false;
+  if (reply.has_votes_from()) witnesses_.insert(voter);
   if (asked == Request::PREPARE && reply.has_chunk() && reply.ballot() > accepted_at_) {
     accepted_at_ = reply.ballot();
     chunk_ = reply.chunk();
   }
-  ayes_.insert(voter);
+  if (reply.verdict() != Reply::ABSTAINS) {
+    ayes_.insert(voter);
+    if (!reply.may_be_old() || old_logs_ == OldLogs::kBelieved) sure_ayes_.insert(voter);
+  }
   if (ayes_.size() < majority_of(voters_)) return false;
+  // Whatever one old log has forgotten, another of the voters knows.
+  if (asked == Request::PREPARE && sure_ayes_.size() < majority_of(voters_) &&
+      witnesses_.size() < voters_) {
+    return false;
+  }
   if (announces) {
     state_ = State::kChosen;
   } else {

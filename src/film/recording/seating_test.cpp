@@ -7,6 +7,7 @@
 
 #include "film/media/asset.h"
 #include "film/recording/bids.h"
+#include "film/recording/proposal.h"
 #include "film/recording/test_voter.h"
 
 namespace kvod::recording {
@@ -101,6 +102,49 @@ TEST(Bids, OfTwoThatEachLackSomePicturesTheFullerGoesFirstUntilItFallsSilent) {
   EXPECT_FALSE(bids.is_outbid(fuller, 7, {}));
   EXPECT_TRUE(bids.is_outbid(emptier, 7, {}));
   EXPECT_FALSE(bids.is_outbid(emptier, 7, Time(std::chrono::seconds(4))));
+}
+
+TEST(Bids, OneThatWasNotListeningWaitsLongerForASilentRival) {
+  Bid latecomer;
+  latecomer.set_recorder(1);
+  latecomer.set_joined_late(true);
+  Bids bids;
+  bids.is_outbid({}, 6, {});
+  EXPECT_TRUE(bids.is_outbid(latecomer, 7, Time(std::chrono::seconds(29))));
+  EXPECT_FALSE(bids.is_outbid(latecomer, 7, Time(std::chrono::seconds(31))));
+}
+
+TEST(Bids, OneThatWasNotListeningYieldsToFewerPictures) {
+  Bid latecomer;
+  latecomer.set_recorder(1);
+  latecomer.set_joined_late(true);
+  latecomer.set_pictures(12);
+  Bid steady;
+  steady.set_pictures(3);
+  Bids bids;
+  bids.is_outbid(latecomer, 7, {});
+  EXPECT_FALSE(bids.is_outbid(steady, 7, {}));
+  EXPECT_TRUE(bids.is_outbid(latecomer, 7, {}));
+}
+
+TEST(OldLogs, ThatAreDoubtedMakeAMajorityOnlyOnceEveryVoterHasAnswered) {
+  Reply abstains;
+  abstains.set_votes_from(0);
+  Reply sure = abstains;
+  sure.set_verdict(Reply::GRANTED);
+  Reply old = sure;
+  old.set_may_be_old(true);
+  const auto goes_on = [](OldLogs old_logs, const std::vector<Reply>& replies) {
+    Proposal proposal(0, 3, 1, {}, old_logs);
+    std::size_t voter = 0;
+    for (const Reply& reply : replies) proposal.hear(voter++, Request::PREPARE, reply);
+    return proposal.request().kind() == Request::ACCEPT;
+  };
+  EXPECT_FALSE(goes_on(OldLogs::kDoubted, {old, sure, Reply()}));
+  EXPECT_FALSE(goes_on(OldLogs::kDoubted, {old, abstains, abstains}));
+  EXPECT_TRUE(goes_on(OldLogs::kDoubted, {old, old, abstains}));
+  EXPECT_TRUE(goes_on(OldLogs::kDoubted, {sure, sure}));
+  EXPECT_TRUE(goes_on(OldLogs::kBelieved, {old, old}));
 }
 
 }  // namespace

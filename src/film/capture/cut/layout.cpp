@@ -8,6 +8,8 @@ constexpr Seconds kMostJitter = 1;
 // No network holds a feed back by so much for so long, and then lets it catch up.
 constexpr Seconds kLate = kMostJitter / 2;
 constexpr Seconds kStaysLate = 60;
+// A longer pause at a jump of the clock is a hole, which the other recorder may be able to fill.
+constexpr Seconds kLongestSeam = kLate / 2;
 // About one sample of sound in each frame, which makes up for a clock that is 500 ppm slow.
 constexpr Ticks kStretchEachFrame = 2;
 
@@ -69,8 +71,11 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
       const Seconds lead = cursor.lead_ms() / 1e3;
       if (early > 0 && seconds_of(early) <= arrived + lead + kMostJitter) continue;
       frame.offset.reset();
-      if (arrived > timeline.time_of(1)) continue;
-      if (keeps_groups && picture.since_key % timeline.frames_per_block != place) continue;
+      if (arrived > timeline.time_of(1) || arrived + lead > kLongestSeam) continue;
+      // A wait that fits its groups to the blocks is never made up, so such waits must not add up.
+      const int group = timeline.frames_per_block;
+      const Seconds wait = timeline.time_of((picture.since_key + group - place) % group);
+      if (keeps_groups && wait > 0 && wait - arrived < timeline.block_length() + kLate) continue;
       frame.offset = wrap(picture.pts - time);
       cursor.set_offset(*frame.offset);
       cursor.clear_to_stretch();

@@ -12,6 +12,7 @@ namespace {
 namespace ts = media::ts;
 
 constexpr int kCounters = 16;
+constexpr int kPacketsInADatagram = 7;
 constexpr std::uint8_t kErrorBit = 0x80;  // a receiver sets it where it could not mend a packet
 constexpr std::uint8_t kScramblingBits = 0xC0;
 constexpr std::size_t kRemembered = 256;  // packets, and losses
@@ -19,6 +20,12 @@ constexpr std::size_t kRemembered = 256;  // packets, and losses
 // The discontinuity_indicator, which a splicer sets.
 bool declares_a_leap(ByteView packet) {
   return ts::adaptation_bytes(packet) > 1 && (packet[5] & 0x80) != 0;
+}
+
+// What an encoder of constant rate pads a picture with.
+bool is_filler(ByteView packet) {
+  const ByteView payload = ts::payload_of(packet);
+  return std::ranges::adjacent_find(payload, std::not_equal_to()) == payload.end();
 }
 
 }  // namespace
@@ -32,7 +39,7 @@ void Continuity::pass(ByteView packet, std::int64_t origin, Bytes& out) {
   const auto doubtful = static_cast<int>(doubtful_.size());
   const int surplus = (counter_.value_or(0) + doubtful + 1 + kCounters - counter) % kCounters;
   if (std::ranges::count(latest_, hash) > 0) {
-    if (surplus == 0) doubtful_.emplace_back(packet.begin(), packet.end());
+    weigh_a_repeat(packet, surplus);
     if (doubtful_.size() > kRemembered) {
       were_copies_ = false;
       release(origin, out);
@@ -47,7 +54,25 @@ void Continuity::pass(ByteView packet, std::int64_t origin, Bytes& out) {
   admit(packet, origin + std::ssize(out), out);
 }
 
+// `surplus` is how far its counter is behind the count.
+void Continuity::weigh_a_repeat(ByteView packet, int surplus) {
+  if (is_filler(packet)) {
+    const bool follows_data =
+        doubtful_.empty() && !unit_.empty() && !is_filler(ByteView(unit_).last(ts::kPacketBytes));
+    if (stray_filler_ > 0 || (follows_data && surplus != 0)) ++stray_filler_;
+    // Data that had come before, and fitted the count by chance, gives its place back.
+    if (surplus <= std::ssize(doubtful_) &&
+        !std::all_of(doubtful_.end() - surplus, doubtful_.end(), is_filler)) {
+      doubtful_.resize(doubtful_.size() - std::exchange(surplus, 0));
+    }
+  }
+  if (surplus == 0) doubtful_.emplace_back(packet.begin(), packet.end());
+}
+
 void Continuity::release(std::int64_t origin, Bytes& out) {
+  // Filler that broke the count was a copy only if it was short, and data went on straight after.
+  const int strays = std::exchange(stray_filler_, 0);
+  if (strays > (doubtful_.empty() ? kPacketsInADatagram : 0)) losses_.push_back(unit_position_);
   if (were_copies_) doubtful_.clear();
   for (const Bytes& packet : std::exchange(doubtful_, {})) {
     admit(packet, origin + std::ssize(out), out);

@@ -29,10 +29,12 @@ class Continuity {
   std::int64_t clear_packets() const { return clear_packets_; }  // that are not scrambled
 
  private:
+  void weigh_a_repeat(ByteView packet, int surplus);
   void admit(ByteView packet, std::int64_t position, Bytes& out);
 
   std::vector<Bytes> doubtful_;
   bool were_copies_ = false;
+  int stray_filler_ = 0;  // packets, since one broke the count straight after data
   std::optional<int> counter_;
   std::deque<std::size_t> latest_;  // the hash of each packet
   Bytes unit_;

@@ -1,0 +1,13 @@
+# Filler hid a loss
+
+**Found by** a model, as a tester, on real processes, in our new handling of repeated packets.
+
+**How it showed.** In H.264 of constant rate, 6 of 16 datagrams that only one recorder lost spoilt the title. So did 3 of 16 that came twice.
+
+**Cause.** Filler is the same in every packet, so all of it looks like a copy. After a loss it was dropped until its counter fitted, and then no loss showed. And data from a true copy was kept where its counter fitted by chance, in the place of filler.
+
+**Fix.** Filler that breaks the count straight after data shows a loss, unless there is at most a datagram of it and the data then goes on. Filler takes its place back from data that has come before.
+
+**Cost.** A copy of filler that lands just at a picture's end counts as a loss, so its group goes to the other recorder, or is encoded.
+
+**Tests.** `Continuity.NotesALossThatFillerFollows` and `Continuity.DropsACopyThatComesAmidFiller`.
