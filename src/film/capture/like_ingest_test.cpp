@@ -199,6 +199,16 @@ TEST(ARecorder, ThatWasHeldUpKeepsTheSoundOfThePicturesThatItKeeps) {
   EXPECT_TRUE(late.sounds == prompt.sounds);
 }
 
+TEST(ATrack, WithNoLanguageCostsAboutAsLittleToReadAsAnother) {
+  const auto cost_of = [](const std::string& tags) {
+    const Feed feed = make({.making = "-map 1 -map 2 -map 3 -map 4" + tags});
+    const std::clock_t before = std::clock();
+    const Ear ear(feed);
+    return std::clock() - before;
+  };
+  EXPECT_LT(cost_of(""), 5 * cost_of(" -metadata:s:a language=eng") + CLOCKS_PER_SEC / 2);
+}
+
 std::vector<int> pids_for(const Format& format, const Lineup& lineup) {
   std::vector<int> pids;
   for (const std::optional<Route>& route : route_tracks(format, lineup)) {

@@ -17,6 +17,7 @@ namespace {
 constexpr Seconds kBetweenGlances = 0.03;  // at the feed
 constexpr Seconds kBetweenLooks = 0.15;    // at the servers
 constexpr Seconds kBetweenRollCalls = 1;
+constexpr Seconds kTimeToEmptyASocket = 1;
 constexpr Seconds kWorthTelling = 3;
 constexpr Seconds kLongestJoin = 10;  // in which a sound feed has a key frame
 
@@ -197,8 +198,15 @@ void Take::watch_voters(const std::stop_token& stop) {
 void Take::listen() {
   const Order own = order();
   const bool is_needed = names(own, site_.recorder) && needs_its_feed(own, site_.date());
+  // A recorder that was held up across the end still has some of the programme in its socket.
+  if (is_needed) {
+    lets_go_at_.reset();
+  } else if (!lets_go_at_) {
+    lets_go_at_ = std::chrono::steady_clock::now() + to_duration(kTimeToEmptyASocket);
+  }
+  const bool has_more = listener_ && listener_->read_until() < lets_go_at_;
   if (listener_) cutter_.add(listener_->take(), own);
-  if (is_needed == (listener_ != nullptr)) return;
+  if (has_more || is_needed == (listener_ != nullptr)) return;
   std::unique_ptr<Listener> listener;
   if (is_needed) {
     const auto feed = std::ranges::find(own.feeds(), site_.recorder, &Order::Feed::recorder);

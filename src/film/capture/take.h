@@ -58,7 +58,8 @@ class Take {
   Ports& ports_;
   Cutter cutter_;
   CurrentPanel panel_;
-  bool is_unrecordable_ = false;  // so it holds nothing against a call-off
+  bool is_unrecordable_ = false;    // so it holds nothing against a call-off
+  std::optional<Time> lets_go_at_;  // of the feed, once the listener has read so far
   Deference deference_;
   Date began_;
   mutable std::mutex mutex_;  // guards the next seven

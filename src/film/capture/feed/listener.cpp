@@ -65,6 +65,7 @@ std::optional<Bytes> Listener::next_in_order(const std::stop_token& stop) {
     const bool is_waiting = rtp_.is_waiting();
     std::optional<FeedDatagram> next =
         tap_.next(is_waiting ? RtpSequencer::kPatience : FeedReader::kSilence, stop);
+    read_until_ = next ? next->arrival : std::chrono::steady_clock::now();
     if (!next && !is_waiting) return std::nullopt;
     if (!next) {
       rtp_.give_up_waiting();

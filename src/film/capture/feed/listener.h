@@ -15,8 +15,9 @@ class Listener {
   // Keeps the reference. Throws Error.
   Listener(Ports& ports, const FeedUrl& url, std::function<Date()> date);
 
-  // What has come since the last call. From any thread, like the next two.
+  // What has come since the last call. From any thread, like the next three.
   Backlog take();
+  Time read_until() const { return read_until_; }  // all that came before has been read
   std::optional<Date> last_picture() const;
   // What this recorder has itself lost of the feed, in words. Empty if nothing.
   std::string losses() const;
@@ -33,6 +34,7 @@ class Listener {
   RtpSequencer rtp_;
   Bytes datagram_;
   ByteView unread_;
+  std::atomic<Time> read_until_;
   mutable std::mutex mutex_;  // guards the next three
   Backlog heard_;
   std::optional<Date> last_picture_;
