@@ -365,3 +365,14 @@ def test_a_paused_viewing_goes_on_under_the_protection_that_it_began_with(cluste
     for subscriber, manifest, segment, before in viewings:
         wait_until(lambda: not cluster.json("sessions", subscriber)["sessions"])
         assert before[0] == 200 and manifest.get(segment) == before
+
+
+def test_protect_fails_while_an_access_node_has_not_heard_of_it(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "unheard.mp4", 3))
+    cluster.signal("access:0", signal.SIGSTOP)
+    try:
+        done = cluster.kvod("titles", "protect", "unheard", expect=1)
+    finally:
+        cluster.signal("access:0", signal.SIGCONT)
+    assert "has not reached access:0, which" in done.stderr
+    assert protection_of(cluster, "unheard")

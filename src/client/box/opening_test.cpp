@@ -26,6 +26,26 @@ TEST_F(Field, ATokenThatIsNoGoodIsRefusedAtOnce) {
   EXPECT_EQ(nodes[0].status().events["rejected_key"], 1);
 }
 
+TEST_F(Field, ANodeThatMissedAFilmsProtectionIsNotBelievedBesideOneThatKnows) {
+  nodes[0].own_directory = directory;
+  nodes[0].start();
+  Title title = *directory.find(access::test::kFilm);
+  title.protection.emplace();
+  directory.put(title);
+  run(1s);
+  for (Node& node : nodes) node.reach_store(false);
+  run(15s);
+  Options of_an_app = options();
+  const auth::Claim claim{
+      .subscriber = SubscriberId{99}, .expires = auth::WallTime(24h), .terms = auth::Terms{1, 1}};
+  ASSERT_FALSE(claim.guards_film());
+  of_an_app.token = auth::Token::issue(keys, claim).to_string();
+  const Home& home = watch(of_an_app);
+  run(20s);
+  EXPECT_EQ(home.refusal, Refusal::kNotAllowed);
+  EXPECT_TRUE(home.frames.empty());
+}
+
 TEST_F(Field, ABoxOfAnotherVersionIsToldSoAndCounted) {
   Home& home = homes.emplace_back(*this, options());
   home.rewrite = [](Bytes& datagram) { datagram[0] = 7; };

@@ -9,7 +9,7 @@
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/subscriber_options.h"
-#include "operate/upkeep/block.h"
+#include "operate/upkeep/reach.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/subscribers/subscribers.h"
 

@@ -16,6 +16,7 @@
 #include "operate/commands/key_options.h"
 #include "operate/commands/print_json.h"
 #include "operate/upkeep/purge.h"
+#include "operate/upkeep/reach.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/subscribers/subscribers.h"
 
@@ -301,6 +302,18 @@ void show_titles(const cluster::Cluster& cluster, store::Catalog& catalog,
           : print_table(listed, reports);
 }
 
+// Returns what the command fails with, if anything.
+std::vector<std::string> spread_protection(const cluster::Cluster& cluster, TitleId title) {
+  const auto [unreached, holds] = upkeep::await_protection(cluster, title);
+  const std::string words = fmt::format(
+      "the protection is stored, but has not reached {}, which can give the film in the clear "
+      "until it has read the store",
+      fmt::join(unreached, ", "));
+  if (!holds) return {words};
+  if (!unreached.empty()) fmt::print(stderr, "kvod: {}\n", words);
+  return {};
+}
+
 }  // namespace
 
 void add_titles(CLI::App& app) {
@@ -375,6 +388,9 @@ void add_titles(CLI::App& app) {
       upkeep::Purge done = upkeep::purge(cluster, named, force->as<bool>());
       changed = std::move(done.erased);
       refusals = std::move(done.refusals);
+    }
+    if ((*protect || *guide) && changed->front().protection) {
+      refusals = spread_protection(cluster, changed->front().id);
     }
     show_titles(cluster, catalog, changed, purge->parsed(), json->count() > 0);
     for (const std::string& refusal : refusals) fmt::print(stderr, "kvod: {}\n", refusal);

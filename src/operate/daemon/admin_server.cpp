@@ -136,6 +136,13 @@ void AdminServer::add_service_routes() {
                         {"blocked", subject_.service->blocks(subscriber)}};
           }));
   });
+  http_->Get("/protection", [this](const Request& request, Response& response) {
+    const auto number = parse<std::uint64_t>(request.get_param_value("title"));
+    if (!number) return refuse(response, 400, "title must be a whole number");
+    reply(response, 200, ask([this, title = TitleId{*number}](Time) {
+            return Json{{"protected", subject_.service->protects(title)}};
+          }));
+  });
   const auto add_order = [this](const char* path, const char* doing, auto obey) {
     http_->Post(path, [=, this](const Request& request, Response& response) {
       spdlog::info("{}, as {} asked", doing, request.remote_addr);

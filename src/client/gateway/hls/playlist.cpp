@@ -195,7 +195,8 @@ std::string Resource::file_name() const {
 }
 
 bool Resource::exists_in(const Title& title) const {
-  if (segment >= Segments(title.timeline).count()) return false;
+  const bool may_yet = kind == Kind::kSegment && title.timeline.extent.is_planned;
+  if (segment >= Segments(title.timeline).count() && !may_yet) return false;
   if (variant > 0 && variant >= std::ssize(title.variants)) return false;
   if (kind == Kind::kSubtitlePlaylist || kind == Kind::kSubtitles) {
     return rendition < std::ssize(title.subtitles);

@@ -143,7 +143,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
     if (std::exchange(starting, false)) {
       box_says({.kind = Kind::kPlaying, .frame = at * FrameIndex{5}});
     }
-    if (at == kFilm.timeline.blocks()) return;
+    if (starting || at == kFilm.timeline.blocks()) return;
     const FrameIndex frame = at++ * FrameIndex{5};
     if (has.contains(at - 1)) return viewing.presented(now, frame + 4);
     box_says({.kind = Kind::kGap, .frame = frame, .count = 5});

@@ -225,10 +225,12 @@ void Viewing::admit(Time now, FrameIndex frame) {
 void Viewing::refuse_all(const Answer& answer) {
   steering_.reset();
   borrowed_.clear();
+  waiting_.splice(waiting_.end(), parked_);
   for (const Waiting& waiting : std::exchange(waiting_, {})) reply_to(waiting.request, answer);
 }
 
 void Viewing::advance(Time now) {
+  waiting_.splice(waiting_.end(), parked_);
   if (!waiting_.empty()) busy_at_ = now;
   if (is_admitted()) steering_->jump_no_further_than(session_.furthest_jump(now));
   const auto is_given_up = [](const Waiting& waiting) { return waiting.request.reply.expired(); };
@@ -238,6 +240,10 @@ void Viewing::advance(Time now) {
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     Waiting& waiting = *next;
     if (session_.stage() == PlayerSession::Stage::kShut) open(now, waiting.request);
+    if (is_admitted() && awaits_the_end(now, waiting.request.resource)) {
+      parked_.splice(parked_.end(), waiting_, next++);
+      continue;
+    }
     std::optional<Answer> answer = is_admitted() ? try_to_answer(now, waiting) : std::nullopt;
     if (!is_admitted() && now >= waiting.since + kLongestOpening) {
       answer = {Outcome::kUnavailable, "the cluster does not answer"};
@@ -246,6 +252,15 @@ void Viewing::advance(Time now) {
     next = answer ? waiting_.erase(next) : std::next(next);
   }
   if (is_admitted()) steer(now);
+}
+
+// A DASH player asks by the clock. A planned end may have been moved unknown to the box, so the
+// segment that it falls in may be longer, and those that have been on the air since may exist.
+bool Viewing::awaits_the_end(Time now, const Resource& resource) const {
+  if (resource.kind != Kind::kSegment || !title_.timeline.extent.is_planned) return false;
+  const Seconds due = (resource.segment - kMostInFlight) * segments_->usual_length();
+  return resource.segment >= segments_->count() - 1 &&
+         due <= session_.live_edge(now) + kListedBeyondEdge;
 }
 
 std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) try {
@@ -267,7 +282,7 @@ std::optional<Answer> Viewing::try_to_answer(Time now, Waiting& waiting) try {
     waiting.request.capacity =
         request.capacity.at_rate(title_.variants[request.resource.variant].peak_kbps);
   }
-  if (!request.head_only && !std::exchange(waiting.noted, true)) note(now, request);
+  if (!request.head_only && !std::exchange(waiting.noted, true)) note(now, waiting);
   return segment(now, request);
 } catch (const Error& error) {
   return Answer{Outcome::kUnavailable, fmt::format("the film is damaged: {}", error.what())};
@@ -381,12 +396,14 @@ Answer Viewing::entrance(Time now, const Request& request, const std::string& fo
   return {.text = dash_manifest(title_, terms)};
 }
 
-void Viewing::note(Time now, const Request& request) {
+void Viewing::note(Time now, Waiting& waiting) {
+  const Request& request = waiting.request;
   const Resource& resource = request.resource;
   if (resource.rendition == kKeyFrames) {
     scanned_from_ = std::max(scanned_from_.value_or(0), steering_->clock());
   }
   if (cursors_.note(now, resource, segments_->at(tracker_->picture())) == Cursors::Step::kSeeks) {
+    waiting.is_seek = true;
     tracker_->jumped(now, request);
     gaps_.clear();
     if (delivered_ > 0) silenced_.clear();
@@ -545,7 +562,12 @@ void Viewing::steer(Time now) {
       scanned_from_ ? kCloseEnough : kMostAhead + (kMostInFlight + 2) * segments_->usual_length();
   const BlockIndex block = first_missing(resource).value_or(blocks_of(resource).first);
   // A player that chooses among variants takes any wait for a slow line, until its buffer is full.
-  if (!variants_.empty() && resource.kind == Kind::kSegment) steering_->hurry(block);
+  // And dash.js leaves its requests open when it seeks.
+  const bool holds_up_a_seek =
+      std::any_of(std::next(waiting_.begin()), waiting_.end(), std::mem_fn(&Waiting::is_seek));
+  if ((!variants_.empty() || holds_up_a_seek) && resource.kind == Kind::kSegment) {
+    steering_->hurry(block);
+  }
   steering_->bring(block, reach);
 }
 

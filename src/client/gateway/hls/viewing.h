@@ -37,6 +37,7 @@ class Viewing {
     Request request;
     Time since;
     bool noted = false;
+    bool is_seek = false;
     std::size_t places_searched = 0;  // for the format of a track
   };
   // What the player's last act says of whether it will ask again.
@@ -55,6 +56,7 @@ class Viewing {
   void refuse_all(const Answer& answer);
   bool is_admitted() const { return steering_.has_value(); }
 
+  bool awaits_the_end(Time now, const Resource& resource) const;
   std::optional<Answer> try_to_answer(Time now, Waiting& waiting);
   std::optional<Answer> refusal_of(const Resource& resource) const;
   Answer licence() const;
@@ -62,7 +64,7 @@ class Viewing {
   Answer entrance(Time now, const Request& request, const std::string& folder, Start start) const;
   Answer playlist(Time now, const Request& request);
   SegmentIndex recorded(Time now) const;
-  void note(Time now, const Request& request);
+  void note(Time now, Waiting& waiting);
   SegmentIndex first_unanswered(SegmentIndex segment) const;
   std::optional<Answer> segment(Time now, const Request& request);
   Cache::Ref slate(const Title& asset, BlockIndex block) const;
@@ -89,6 +91,7 @@ class Viewing {
   std::optional<Tracker> tracker_;
   std::map<BlockIndex, Cache::Ref> borrowed_;  // by the box, before its admission
   std::list<Waiting> waiting_;
+  std::list<Waiting> parked_;  // until a planned end is moved or recorded; they steer nothing
   Cursors cursors_;
   VariantIndex wanted_ = 0;          // by the last request for pictures
   std::set<SegmentIndex> gaps_;      // since the last seek, so that all renditions agree

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "client/gateway/hls/test_viewing.h"
 #include "client/playout/filler.h"
 
@@ -45,6 +43,34 @@ TEST_F(HlsViewing, OnlyAProgrammesRecordedEndEndsItsPlaylistAndFinishesIt) {
     says(599);
     EXPECT_NE(named.finished, is_planned);
   }
+}
+
+TEST_F(HlsViewing, SegmentsFromAPlannedEndOnWaitUntilItIsMovedOrRecorded) {
+  const auto end_at = [&](FrameIndex end, bool is_planned) {
+    const Extent extent{.end = end, .live_since = Date(), .is_planned = is_planned};
+    box_says({.kind = Kind::kResized, .live = {{3050, now, extent}}});
+  };
+  stored = 2980;
+  get({});
+  end_at(3005, true);
+  EXPECT_EQ(fetch(298, 300), Outcome::kOk);
+  std::vector<Answer> answers;
+  const auto reply =
+      std::make_shared<Request::Reply>([&](const Answer& given) { answers.push_back(given); });
+  for (const SegmentIndex segment : {300, 301, 302}) {
+    viewing.ask(now, {.resource = {Resource::Kind::kSegment, 0, segment}, .reply = reply});
+  }
+  run(20s);
+  EXPECT_TRUE(answers.empty());
+  EXPECT_EQ(jumps, 0);
+  EXPECT_EQ(fetch(500, 501), Outcome::kNotFound);
+  EXPECT_EQ(fetch(100, 102), Outcome::kOk);
+  end_at(3020, false);
+  run(5s);
+  ASSERT_EQ(answers.size(), 3);
+  EXPECT_EQ(answers[0].outcome, Outcome::kNotFound);
+  EXPECT_EQ(answers[1].film.size(), 2);
+  EXPECT_EQ(answers[2].outcome, Outcome::kOk);
 }
 
 TEST_F(HlsViewing, AnOutageIsWaitedOut) {
@@ -211,7 +237,7 @@ TEST_F(HlsViewing, KeyFramesThatAreAskedForTogetherDoNotWaitForPlay) {
   EXPECT_EQ(answered, 2);
 }
 
-TEST_F(HlsViewing, ExpectedToFailASeekDoesNotWaitBehindRequestsThatWereLeftOpen) {
+TEST_F(HlsViewing, ASeekDoesNotWaitBehindRequestsThatWereLeftOpen) {
   get({});
   fetch(0, 20);
   std::vector<std::shared_ptr<Request::Reply>> unanswered;
@@ -219,8 +245,7 @@ TEST_F(HlsViewing, ExpectedToFailASeekDoesNotWaitBehindRequestsThatWereLeftOpen)
     unanswered.push_back(leave_open(each, 0));
   }
   patience = 2s;
-  const bool is_prompt = get({Resource::Kind::kSegment, 0, 300}).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_prompt), "is_prompt");
+  EXPECT_TRUE(get({Resource::Kind::kSegment, 0, 300}));
 }
 
 TEST_F(HlsViewing, HeartbeatsKeepAPausedViewingThoughNoConnectionStays) {

@@ -1,0 +1,14 @@
+# A node that missed `titles protect` gave the film in the clear
+
+**Found by:** A model, as tester. One node was stopped during `titles protect`, and started while the store was down. `kvod watch` with an app's token saved clear frames through it,
+though its peer knew. With a lone node that was cut from the store, the command exited 0 and said nothing.
+
+**Cause.** Of two nodes that were out of touch, a box preferred one only if their refusals differed. And the command asked no node.
+
+**Fix.** The box believes the node that takes the film for protected, which then refuses it. The command waits for every access node, as `subscriber block` does, names those that have not heard, and exits 1 unless they are stopped.
+
+**Test.** `Field.ANodeThatMissedAFilmsProtection*` and `test_protect_fails_while_an_access_node_has_not_heard_of_it`.
+
+**Cost.** While the store is down, one node that missed an `unprotect` can keep apps from that film.
+
+**Left.** The node itself cannot know, so it still serves a box that asks no peer. The only cure is to refuse every clear film while the store is out of reach, and films must start without the store.

@@ -1,0 +1,16 @@
+# DASH lost frames at the old end of an extended recording
+
+**Found by:** A model, as tester. When nodes heard of `capture extend` only after the old end, the segment around that end came with one block of its two, and later ones got 404.
+
+**Cause.** A planned last segment was withheld only from HLS playlists. A DASH player asks by the clock.
+
+**Fix.** While the end is planned, requests for the last segment, and for later ones that have been on the air, are parked. They steer nothing, so the viewer can still rewind.
+
+**Test.** `HlsViewing.SegmentsFromAPlannedEndOn*`.
+
+**Cost.** DASH gets a programme's last segment only once its end is recorded, as HLS does.
+
+## A seek behind open requests
+
+dash.js leaves requests open when it seeks, and the box played through them first, for up to 5 s. This was a known issue. The box now jumps through them, which costs a start for each 2 s (`HlsViewing.ASeekDoesNotWait*`).
+Serving the seek first was not tried: between two requests at the new place, the old ones would pull the box back.
