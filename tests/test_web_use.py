@@ -194,7 +194,7 @@ def test_live_on_a_list_that_is_out_of_date_keeps_the_place(cluster, page, subsc
       const {json} = Response.prototype;
       Response.prototype.json = async function () {
         const list = await json.call(this);
-        for (const title of list.titles) title.recording = this.url.includes('skip=');
+        for (const title of list.titles) title.recording = !new URL(this.url).searchParams.get('q');
         return list;
       };
       document.getElementById('search').oninput();""")

@@ -22,8 +22,9 @@ constexpr std::size_t kMostOpinions = 3;  // by then it is the store that is dow
 // Of two nodes that are out of touch. One that lacks a title has probably never heard of it. A key
 // that has been given cannot be taken back, so one that takes the film for protected is believed.
 bool knows_better(const wire::Description& one, const wire::Description& other) {
-  if (one.refusal_code() == other.refusal_code())
+  if (one.refusal_code() == other.refusal_code()) {
     return one.is_protected() && !other.is_protected();
+  }
   const auto rank = [](const wire::Description& description) {
     return std::tuple(description.refusal_code() != wire::NO_SUCH_TITLE, description.known_at_ms(),
                       description.refusal_code());

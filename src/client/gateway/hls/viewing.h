@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/gateway/hls/cursors.h"
+#include "client/gateway/hls/listing.h"
 #include "client/gateway/hls/steering.h"
 #include "client/gateway/hls/tracker.h"
 
@@ -56,14 +57,8 @@ class Viewing {
   void refuse_all(const Answer& answer);
   bool is_admitted() const { return steering_.has_value(); }
 
-  bool awaits_the_end(Time now, const Resource& resource) const;
   std::optional<Answer> try_to_answer(Time now, Waiting& waiting);
-  std::optional<Answer> refusal_of(const Resource& resource) const;
-  Answer licence() const;
   std::optional<Answer> header(Time now, Waiting& waiting);
-  Answer entrance(Time now, const Request& request, const std::string& folder, Start start) const;
-  Answer playlist(Time now, const Request& request);
-  SegmentIndex recorded(Time now) const;
   void note(Time now, Waiting& waiting);
   SegmentIndex first_unanswered(SegmentIndex segment) const;
   std::optional<Answer> segment(Time now, const Request& request);
@@ -87,6 +82,7 @@ class Viewing {
   std::vector<Title> variants_;  // empty unless it has renditions
   std::string folder_;
   std::optional<Segments> segments_;
+  std::optional<Listing> listing_;
   std::optional<Steering> steering_;
   std::optional<Tracker> tracker_;
   std::map<BlockIndex, Cache::Ref> borrowed_;  // by the box, before its admission

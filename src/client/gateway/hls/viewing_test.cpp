@@ -111,6 +111,21 @@ TEST_F(HlsViewing, FilmThatWasOnItsWayDoesNotMakeAGapOfAJumpThatWaitsItsTurn) {
   EXPECT_EQ(outcome, Outcome::kOk);
 }
 
+TEST_F(HlsViewing, FilmThatKeepsComingFromTheOldPlaceMakesNoGapOfAStepBackThatWaitsItsTurn) {
+  EXPECT_EQ(fetch(101, 102), Outcome::kOk);
+  outage = true;
+  std::optional<Outcome> outcome;
+  const auto reply =
+      std::make_shared<Request::Reply>([&](const Answer& given) { outcome = given.outcome; });
+  viewing.ask(now, {.resource = {Resource::Kind::kSegment, 0, 100}, .reply = reply});
+  for (int second = 0; second < 12; ++second, run(1s)) {
+    viewing.arrived(now, kFilm.id, 204, cache.put(kFilm, 204, any_block()));
+  }
+  outage = false;
+  run(2s);
+  EXPECT_EQ(outcome, Outcome::kOk);
+}
+
 TEST_F(HlsViewing, AJumpBackToABlockThatNeverComesIsASlate) {
   lost = {20};
   EXPECT_EQ(fetch(50, 55), Outcome::kOk);

@@ -43,7 +43,7 @@ function watch(title, frame) {
 // A list or a history entry may be hours old. This is the film as the gateway has it now, if it does.
 async function refresh({ name, film }) {
   for (let skip = 0; ;) {
-    const { titles, total } = await fetchJson('/api/titles', { q: name, ...skip && { skip } }, credential('token'));
+    const { titles, total } = await fetchJson('/api/titles', { q: name, skip }, credential('token'));
     const found = titles.find((title) => title.film === film);
     skip += titles.length;
     if (found || skip >= total || !titles.length) return found;
