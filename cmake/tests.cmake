@@ -10,7 +10,7 @@ set(real_time_launcher ${PROJECT_SOURCE_DIR}/scripts/timed-test)
 set(address_suites ".")
 set(address_end_to_end "^(demo|up)$")
 set(thread_suites "^(history|io|media|real_store|recording|replication)$")
-set(thread_end_to_end "^(demo|up)$")
+set(thread_end_to_end "^(demo|threads|up)$")
 # Both leave out the store's fault tests, which spend their time in etcd, and over half the swarm.
 string(JOIN ":" sanitized_filter -UnderLoad.* Member.* Disks/* Spread/* OneBadMember.* SwarmDraws.* Hard/* MixedRates.A*
        */OverloadSwarm.* Overload.ExpectedToFail* RecordingModel/* RecordingModel.FailuresAtOnce*)
