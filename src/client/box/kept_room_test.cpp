@@ -1,4 +1,6 @@
 // The room that is kept for a screen between two of its sessions.
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "client/box/test_field.h"
@@ -133,6 +135,21 @@ TEST_F(KeptRoomInAWideStreet, LetsACrowdThatHasPausedPlayAgainIfItsStreamsFit) {
     EXPECT_GT(home.frames.back().first, now - 1s);
     EXPECT_TRUE(home.unharmed());
   }
+}
+
+TEST_F(KeptRoomInAWideStreet, ExpectedToFailAnswersToBoxesThatWaitFitTheLinksMargin) {
+  gather_crowd();
+  run_without_multicast(4s);
+  double bytes = 0;
+  for (Node& node : nodes) {
+    node.plant_loss = [&bytes](Address, ByteView datagram) {
+      if (!is_film(datagram)) bytes += static_cast<double>(datagram.size());
+      return false;
+    };
+  }
+  run_without_multicast(3s);
+  const double streams = bytes / 3 / (access::test::kBitrateKbps * 1000 / 8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(streams, 0.15 * 60), "streams");
 }
 
 }  // namespace
