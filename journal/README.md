@@ -200,6 +200,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 ## Audits
 
 - [Audit: a first day](audit-first-day.md)
+- [Promises that 4.0.0 made weaker](promises-that-were-weakened.md)
 - [A review of the design](audit-design.md)
 - [What the code assumed of its libraries](audit-assumptions.md)
 - [Auditing the promises from outside](audit-promises.md)

@@ -54,3 +54,16 @@ a deadline off, to 10 s after the store's return. `tests/test_audit_households.p
 Saves took seconds in these runs, which would explain all but `forget` and `unblock`. That has not been shown on a quiet machine.
 
 `places` kept its rules on seeds 3503 and 3504, with 234 resumes and 774 acknowledged saves. Seeds 3501 and 3502 shared two cores with other clusters, and gave no verdict: the store took over a minute to start.
+
+## Easings between 3.0.0 and 4.0.0
+
+| Easing | What was done |
+|---|---|
+| The checker counted each server fuller by the catalog's largest title, so one 4K title excused the waits of all | It uses the rate of the title that waits. No simulation in the tests turned |
+| A service group counted as full by what its link was offered, so a node that wasted the link excused itself | Only what its viewers need counts. None turned |
+| A box on a slow line need not share, which the promises did not say | They say so |
+| `lone-node-came-back-in-two-slow-waves` was moved to the next seed | It has its own seed again, under the sanitizer too. The other seed still runs |
+| The test of the buffer's room for guests checked only a price | A second test checks the film that is held, over 44 admissions. It allows for the cap on that room, so it asks less than the deleted one did |
+| The store's tests were given 5 s for a probe, while ingest kept 0.5 s | Ingest waits 3 s. That has no test of its own |
+
+The marks that followed their seeds, the address build's omissions and `run` with a full buffer are still to be answered.

@@ -1,0 +1,29 @@
+# Promises that 4.0.0 made weaker
+
+A model compared the manuals of 3.0.0 and 4.0.0. For each promise that had shrunk, we either restore it or show what users gained. This is from the journal's earlier figures; nothing was run again for it.
+
+## Restored
+
+| Promise | Shown by |
+|---|---|
+| A busy node still repairs what a box has lost | `Hub.ABoxThatHasLostItsFilmIsSentItAgainByANodeThatIsBusyButPunctual` |
+
+## Kept weaker, since users gained
+
+| Change | The gain |
+|---|---|
+| A late node drops stale requests, takes no box from a peer that is only busy, and is waited for up to 3 s | With the old promises, a stop of 1 s left 6,000 viewers down for good. [With these](a-late-node-does-less.md), 16,000 recovered |
+| A control that leaves a crowd waits its turn | [It had passed jumps that were 2 s older](one-reservation-for-each-session.md) |
+| A refused box keeps quiet for as long as it is told | [Those who tried again at once harmed those who were watching](a-crowd-at-the-door.md) |
+| A save is repeated at waits that double | [At most 11 sends in 10 s, for 25](a-place-for-each-screen.md), to a store that is behind already |
+| FFmpeg resumes by RTSP only with `&start=saved` | [The guess that resumed it put a seek a minute late](rtsp-by-tcp.md#ffmpegs-clock) |
+| A scan leaves out a picture that is over 1 s late | The scan keeps to its speed, which `order` promises |
+| A film's peak may borrow 0.5 s | [Servers admit 165 viewers at a quarter of the rate](a-rate-for-each-title.md), where every title had cost a stream and 39 fitted |
+| HEVC is kept, which the page and boxes of 3.0.0 cannot show | [4K and HDR survive ingest](hevc-and-hdr.md) |
+
+## Neither, so far
+
+- A lone node that is offered 20,000 keeps every promise, harm from overload lasts only seconds, and nobody waits for good. [The known issues](../docs/known-issues.md#capacity) have what is left of these.
+- Play yields to other screens after a control has waited 10 s, where it was 2.
+- In `kvod watch`, controls act on the frame at which the picture will stop, and not on the reader's.
+- Six servers watch the store's members, and not all. [The saving](friday-on-real-processes.md) was not measured apart.
