@@ -15,5 +15,4 @@ Where only a grant could admit a screen, one that the store has never heard of c
 
 **Tests.** `Viewing.ThatNeverPlayedEndsAtItsCloseOrSoonAfterAndLeavesNoRecord`, `APlayerThatTakesOnlyKeyFramesIsOnRecord`.
 
-**A new bug, still open.** A model that tested this fix found that a viewing which played only while the store was down is taken for unplayed, and refused once its film is retired.
-The fix stays, since the old hole took only plain use. The cure to try is for the node to store the grant with the viewing record.
+**A new bug.** This fix caused [another](bug-played-viewing-lapsed-after-an-outage.md).

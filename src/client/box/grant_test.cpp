@@ -351,5 +351,21 @@ TEST_F(Viewing, ThatNeverPlayedEndsAtItsCloseOrSoonAfterAndLeavesNoRecord) {
   EXPECT_TRUE(records().empty());
 }
 
+TEST_F(Viewing, ThatPlayedOnlyWhileTheStoreWasDownOutlastsItsLicenceUnlessItWasClosed) {
+  for (const CloseReason reason : {CloseReason::kSuspended, CloseReason::kQuit}) {
+    set_licensed(true);
+    memory().available = false;
+    Home& player = watch(for_a_player(0));
+    play_for(player, 4s);
+    player.box.close(now, reason);
+    run(15s);
+    memory().available = true;
+    run(5s);
+    set_licensed(false);
+    wait(2min);
+    EXPECT_EQ(come_back(player.grants.at(0)).refusal.has_value(), reason == CloseReason::kQuit);
+  }
+}
+
 }  // namespace
 }  // namespace kvod::box::test

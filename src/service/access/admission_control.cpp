@@ -245,13 +245,8 @@ void AdmissionControl::register_in_store(Time now, const Session& session) {
   const Title* title = directory_.find(session.title);
   const std::optional<store::Date> date = store_.agreed_date(now);
   if (title == nullptr || !date) return;
-  const store::Save opening{.viewing = {session.caller.claim.subscriber, title->viewings_id()},
-                            .session = session.id,
-                            .began = session.report.name.began,
-                            .kind = store::Save::Kind::kNoPlace,
-                            .date = *date,
-                            .screen = session.caller.claim.screen(),
-                            .grant = to_stored(session.grant)};
+  const store::Save opening =
+      save_of(session.caller.claim.screen_id(), *title, session.grant, *date);
   store_.save(opening, [this, viewer = session.viewer](Time, store::SaveOutcome outcome) {
     answers_.registrations.push_back({viewer, outcome == store::SaveOutcome::kCommitted});
   });

@@ -118,6 +118,17 @@ store::StoredGrant to_stored(const auth::Grant& grant, SessionEnd end) {
           .end = end};
 }
 
+store::Save save_of(ScreenId screen, const Title& title, const auth::Grant& grant, store::Date date,
+                    SessionEnd end) {
+  return {.viewing = {screen.first, title.viewings_id()},
+          .session = grant.session,
+          .began = grant.began,
+          .kind = store::Save::Kind::kNoPlace,
+          .date = date,
+          .screen = screen.second,
+          .grant = to_stored(grant, end)};
+}
+
 SessionEnd end_for(wire::RefusalCode stopped_by) {
   switch (stopped_by) {
     case wire::NOT_ALLOWED:

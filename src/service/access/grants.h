@@ -5,8 +5,7 @@
 
 #include "protocol/auth/grant.h"
 #include "service/access/session.h"
-#include "service/store/stop_list.h"
-#include "service/store/stored_grant.h"
+#include "service/store/session_store.h"
 
 // Which grant a session that is new to a node goes on under. These functions ask nobody.
 namespace kvod::access {
@@ -43,6 +42,9 @@ bool has_lapsed_unplayed(const auth::Grant& shown, const std::optional<store::St
                          store::Date date);
 Refusal grant_expired();
 store::StoredGrant to_stored(const auth::Grant& grant, store::SessionEnd end = {});
+// Brings the store the grant alone.
+store::Save save_of(ScreenId screen, const Title& title, const auth::Grant& grant, store::Date date,
+                    store::SessionEnd end = {});
 store::SessionEnd end_for(wire::RefusalCode stopped_by);
 store::SessionEnd end_for(const wire::Ending& ending);
 store::SessionEnd end_of_grant(const wire::Save& save);

@@ -36,6 +36,13 @@ std::optional<store::Date::duration> GuessedDates::error_of(const store::Session
   return found == guesses_.end() ? store::Date::duration() : found->second.error;
 }
 
+auth::Grant redated(auth::Grant grant, store::Date::duration error) {
+  grant.began += error;
+  grant.opened += error;
+  grant.ends += error;
+  return grant;
+}
+
 store::SessionReport redated(store::SessionReport report, store::Date::duration error) {
   if (error == store::Date::duration()) return report;
   report.name.began += error;

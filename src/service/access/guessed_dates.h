@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/core/time.h"
+#include "protocol/auth/grant.h"
 #include "service/store/session_report.h"
 
 namespace kvod::access {
@@ -36,6 +37,7 @@ class GuessedDates {
   Time checked_at_ = kNever;
 };
 
+auth::Grant redated(auth::Grant grant, store::Date::duration error);
 store::SessionReport redated(store::SessionReport report, store::Date::duration error);
 
 }  // namespace kvod::access

@@ -92,9 +92,7 @@ void Reporter::correct_dates(Time now, Session& session) {
   const auto error = guessed_.error_of(session.report.name).value_or(0ms);
   if (error == 0ms) return;
   session.report = redated(session.report, error);
-  session.grant.began += error;
-  session.grant.opened += error;
-  session.grant.ends += error;
+  session.grant = redated(session.grant, error);
   session.signed_grant = boxes_.signer().sign(session.grant, session.caller.claim.screen_id());
 }
 
@@ -126,7 +124,7 @@ void Reporter::keep_up(Time now, Session& session) {
   if (starts && !session.meter.play() && session.meter.sent(now) < kLongestProbe) return;
   session.report_at = now + store::SessionReport::kEvery;
   session.reported = true;
-  enqueue(session.report, now);
+  enqueue(session.report, now, &session.grant);
   if (starts) urgent_.push_back(session.report.name);
 }
 
@@ -142,7 +140,7 @@ void Reporter::answer_roll_call(Time now, const store::SessionReport& report,
 }
 
 void Reporter::report_afresh(Time now, const Session& session) {
-  if (session.reported) enqueue(session.report, now);
+  if (session.reported) enqueue(session.report, now, &session.grant);
 }
 
 void Reporter::finish(Time now, const Session& session,
@@ -155,7 +153,7 @@ void Reporter::finish(Time now, const Session& session,
   store::SessionReport report = session.report;
   report.end = stopped ? end_for(*stopped_by) : SessionEnd::kLost;
   const bool long_silent = now >= session.heard + 2 * kTimeToTurnUp;
-  enqueue(report, stopped || long_silent ? now : now + kTimeToTurnUp);
+  enqueue(report, stopped || long_silent ? now : now + kTimeToTurnUp, &session.grant);
 }
 
 void Reporter::stand_in(Time now, store::SessionReport report, const Cadence& cadence,
@@ -193,16 +191,21 @@ void Reporter::pass_on(Time now, const auth::Claim& claim, const Title& title,
   take_figures(report, boxes_.date(now), title.timeline, ending.tally(), ending.harm());
   report.end = end_for(ending);
   // The box gives up in the end. This node's own last report goes with the box's, in one write.
-  if (const Unanswered* entry = enqueue(report, now + kTimeToAnswer)) report = entry->report;
+  if (Unanswered* entry = enqueue(report, now + kTimeToAnswer, &grant)) {
+    if (!ending.keeps_grant()) entry->end_of_grant = report.end;
+    ++entry->tries;
+    report = entry->report;
+  }
   const auto error = guessed_.error_of(report.name);
   if (!error) return;
   store_.report(redated(report, *error), [this, report, done = std::move(done)](Time then) {
-    answered(report);
+    answered(then, report);
     done(then);
   });
 }
 
-Reporter::Unanswered* Reporter::enqueue(const store::SessionReport& report, Time due) {
+Reporter::Unanswered* Reporter::enqueue(const store::SessionReport& report, Time due,
+                                        const auth::Grant* grant) {
   if (unanswered_.size() >= kMostUnanswered && !unanswered_.contains(report.name)) {
     ++counters_["reports_dropped"];
     return nullptr;
@@ -211,12 +214,18 @@ Reporter::Unanswered* Reporter::enqueue(const store::SessionReport& report, Time
   entry.report.merge(report);
   entry.report.presence = report.presence;
   entry.due = due;
+  if (grant != nullptr) entry.grant = *grant;
   return &entry;
 }
 
-void Reporter::answered(const store::SessionReport& told) {
+void Reporter::answered(Time now, const store::SessionReport& told) {
   const auto found = unanswered_.find(told.name);
-  if (found != unanswered_.end() && found->second.report == told) unanswered_.erase(found);
+  if (found == unanswered_.end() || found->second.report != told) return;
+  if (const Unanswered& entry = found->second; entry.grant && entry.tries > 1) {
+    const auth::Grant grant = redated(*entry.grant, guessed_.error_of(told.name).value_or(0ms));
+    late_grants_.add(now, {told.name.subscriber, told.screen}, grant, entry.end_of_grant);
+  }
+  unanswered_.erase(found);
 }
 
 bool Reporter::is_settled() const {
@@ -245,12 +254,15 @@ void Reporter::advance(Time now) {
   auto next = unanswered_.lower_bound(go_on_at_);
   while (room > 0 && next != unanswered_.end()) room -= send_if_due(now, next++) ? 1 : 0;
   go_on_at_ = next == unanswered_.end() ? store::SessionName{} : next->first;
+  late_grants_.send(now, room);
 }
 
 bool Reporter::send_if_due(Time now, Queue::iterator place) {
   Unanswered& entry = place->second;
+  if (now < entry.due) return false;
+  ++entry.tries;
   const auto error = guessed_.error_of(place->first);
-  if (now < entry.due || !error) return false;
+  if (!error) return false;
   // Repeats cost a store that is out of reach nothing, and it must have them soon after its return.
   if (store_.stop_list().stale) entry.repeats = 0;
   entry.due = now + kRepeat.ceiling(entry.repeats++);
@@ -259,9 +271,9 @@ bool Reporter::send_if_due(Time now, Queue::iterator place) {
   if (store_.stop_list().stale) report.presence.play.reset();
   ++counters_["reports_sent"];
   in_flight_[++sent_] = now;
-  store_.report(report, [this, number = sent_, told = entry.report](Time) {
+  store_.report(report, [this, number = sent_, told = entry.report](Time then) {
     in_flight_.erase(number);
-    answered(told);
+    answered(then, told);
   });
   return true;
 }

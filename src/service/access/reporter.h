@@ -5,6 +5,7 @@
 
 #include "service/access/boxes.h"
 #include "service/access/guessed_dates.h"
+#include "service/access/late_grants.h"
 #include "service/access/session.h"
 
 namespace kvod::access {
@@ -21,7 +22,8 @@ class Reporter {
         store_(store),
         boxes_(boxes),
         counters_(counters),
-        guessed_(config.records_days) {}
+        guessed_(config.records_days),
+        late_grants_(directory, store) {}
 
   // What is known of a session before any of its figures. The grant names it, or a box could leave
   // a record with each message.
@@ -62,6 +64,9 @@ class Reporter {
     store::SessionReport report;
     Time due;
     int repeats = 0;  // since the store was last out of reach
+    std::uint64_t tries = 0;
+    std::optional<auth::Grant> grant;  // unless this node only stands in
+    store::SessionEnd end_of_grant = store::SessionEnd::kNotYet;
   };
 
   using Queue = std::map<store::SessionName, Unanswered>;
@@ -70,8 +75,10 @@ class Reporter {
   void check_guesses(Time now);
   void give_up_silent_guests(Time now);
   void answer_roll_call(Time now, const store::SessionReport& report, store::Date& answered_with);
-  void answered(const store::SessionReport& told);
-  Unanswered* enqueue(const store::SessionReport& report, Time due);  // null if there is no room
+  void answered(Time now, const store::SessionReport& told);
+  // Null if there is no room.
+  Unanswered* enqueue(const store::SessionReport& report, Time due,
+                      const auth::Grant* grant = nullptr);
 
   AccessId node_;
   const Directory& directory_;
@@ -79,6 +86,7 @@ class Reporter {
   const Boxes& boxes_;
   transport::Counters& counters_;
   GuessedDates guessed_;
+  LateGrants late_grants_;
   Queue unanswered_;
   std::uint64_t sent_ = 0;
   std::map<std::uint64_t, Time> in_flight_;  // when each was sent, by its number

@@ -66,9 +66,10 @@ void MemoryStore::Client::recall(Viewing viewing, std::uint8_t screen,
 }
 
 void MemoryStore::Client::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
+  const bool is_the_nodes_own = save.kind == Save::Kind::kNoPlace && save.sequence == 0;
   submit(
-      store_.random_, [=](MemoryStore& store, Time now) { return store.save(now, save); },
-      std::move(done));
+      is_the_nodes_own ? store_.random_for_reports_ : store_.random_,
+      [=](MemoryStore& store, Time now) { return store.save(now, save); }, std::move(done));
 }
 
 void MemoryStore::Client::list(SubscriberId subscriber,
