@@ -12,4 +12,8 @@ Found by a model, as a tester of 4.0.0, on real processes. A node whose date was
 
 **My first cure billed twice.** It corrected every error over a minute. A model that tested it found two records for one viewing, with a clock 5 minutes out: a closing save goes round all nodes while the store is down, and a peer reports under the guessed name. I had thought only of a box that moves. A name that is too old to be kept can make no second bill, so only such a name is now corrected.
 
-**What remains.** A smaller error still misdates the record. To cure that, the store would have to merge the two names.
+**A smaller error still misdated the record.** The plan was for the store to merge the two names. I dropped it on paper: billing keys a line by its `began`, so an export that runs between a peer's report and the correction would still bill twice.
+The date has to be right when it is given. So a node that has not reached the store asks each server for its date every second, and takes the middle one of those and its own (`StandInClock`).
+A reading counts for 5 s, since clocks are often corrected just after a boot. `Outage.OfTheStoreAtAColdStartLetsNoWrongClockMisdateARecord` was expected to fail, and now passes.
+
+**What remains.** Of two clocks, nobody can tell which is wrong. So beside a lone server, or before the second has answered, the node keeps its own. `Outage.ExpectedToFail*` shows that.

@@ -7,6 +7,9 @@
 
 namespace kvod {
 
+// For a household in one film. They fit one datagram.
+inline constexpr std::size_t kMaxBookmarks = 200;
+
 // How a viewer's place is known. These numbers are stored, and sent.
 enum class Evidence : std::uint8_t {
   kShown = 0,     // a box put the frame on its screen

@@ -355,6 +355,10 @@ void Box::reached(Place place, std::optional<Time> at) {
   if (impl_->playback()) impl_->playback()->reached(place, at);
 }
 void Box::key_pressed(Time now) { impl_->control(&Playback::key_pressed, now); }
+void Box::set_keys(Keys keys) {
+  if (impl_->playback()) impl_->playback()->set_keys(keys);
+}
+
 void Box::left_alone() {
   if (impl_->playback()) impl_->playback()->left_alone();
 }

@@ -16,6 +16,9 @@ class Footprint;
 
 namespace kvod::box {
 
+// A key that was long on its way is obeyed, but does not show that the viewer is still there.
+enum class Keys : std::uint8_t { kFresh, kLate };
+
 inline constexpr int kMinScanSpeed = 2;
 inline constexpr int kMaxScanSpeed = 32;
 // For `open` and `jump`. A film that is not being recorded then opens at its beginning.
@@ -146,6 +149,7 @@ class Box final : public wire::Endpoint {
   // Play goes on by itself after a break that the box could not see. Until a key is pressed, the
   // place counts only for this screen.
   void left_alone();
+  void set_keys(Keys keys);  // for the controls that follow
   // The close that follows is the viewer's own act, as one with CloseReason::kQuit always is.
   void viewer_leaves();
   // Asks the store for the places and bookmarks, once admitted. Answered by `recalled`.

@@ -121,7 +121,9 @@ TEST_F(Outage, OfTheStoreAtAColdStartLetsNoWrongClockLoseOrDoubleARecord) {
     });
   };
   for (const Duration error : {-1440h, -1h, 1h, 1440h}) {
-    for (const bool quits_in_the_outage : {false, true}) {
+    for (const auto& [quits_in_the_outage, is_outvoted] :
+         {std::pair{false, true}, {true, true}, {false, false}, {true, false}}) {
+      servers[1].stopped = !is_outvoted;
       nodes[0].start_before_the_store(error);
       memory().available = false;
       run(3s);
@@ -143,7 +145,25 @@ TEST_F(Outage, OfTheStoreAtAColdStartLetsNoWrongClockLoseOrDoubleARecord) {
   }
 }
 
-TEST_F(Outage, ExpectedToFailOfTheStoreAtAColdStartLetsNoWrongClockMisdateARecord) {
+TEST_F(Outage, OfTheStoreAtAColdStartLetsNoWrongClockMisdateARecord) {
+  nodes[0].start_before_the_store(1h);
+  memory().available = false;
+  run(3s);
+  const Time opened = now;
+  Home& home = switch_on(0);
+  memory().available = true;
+  nodes[0].reach_store(true);
+  run(5s);
+  home.box.close(now);
+  run(5s);
+  const Seconds began = to_seconds(records().at(0).name.began.time_since_epoch());
+  EXPECT_NEAR(began, to_seconds(opened), 1);
+  EXPECT_EQ(records().size(), 1);
+}
+
+TEST_F(Outage,
+       ExpectedToFailOfTheStoreAtAColdStartLetsNoWrongClockMisdateARecordBesideALoneServer) {
+  servers[1].stopped = true;
   nodes[0].start_before_the_store(1h);
   memory().available = false;
   run(3s);
@@ -158,17 +178,18 @@ TEST_F(Outage, ExpectedToFailOfTheStoreAtAColdStartLetsNoWrongClockMisdateARecor
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(began, to_seconds(opened), 1), "began");
 }
 
-TEST_F(Outage, ExpectedToFailOfTheStoreDropsNoBookmark) {
+TEST_F(Outage, OfTheStoreDropsNoBookmark) {
   Home& home = switch_on(0);
   memory().available = false;
-  for (int count = 0; count < 70; ++count, run(200ms)) home.box.bookmark(now);
+  for (std::size_t count = 0; count < kMaxBookmarks; ++count, run(200ms)) {
+    home.box.bookmark(now);
+  }
   memory().available = true;
   run(20s);
   home.box.close(now);
   run(2s);
   const std::size_t kept = switch_on(0, {}, std::nullopt).bookmarks.size();
-  ASSERT_GE(kept, 60);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(kept, 70), "kept");
+  EXPECT_EQ(kept, kMaxBookmarks);
 }
 
 TEST_F(Outage, OfTheStoreLetsNoResumeOvertakeItsBoxsOwnClose) {

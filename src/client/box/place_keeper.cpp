@@ -21,6 +21,7 @@ void PlaceKeeper::admitted(Time now, FrameIndex frame) {
 }
 
 void PlaceKeeper::key_pressed(Time now) {
+  if (keys_ == Keys::kLate) return;
   if (!is_attended()) news_ = News::kLeap;
   viewer_ = Viewer::kPresent;
   touched_ = now;
@@ -28,6 +29,11 @@ void PlaceKeeper::key_pressed(Time now) {
 
 void PlaceKeeper::left_alone() {
   if (is_attended()) viewer_ = Viewer::kMayBeAway;
+}
+
+void PlaceKeeper::set_keys(Keys keys) {
+  keys_ = keys;
+  if (keys == Keys::kLate) left_alone();
 }
 
 void PlaceKeeper::name(Place place, std::optional<Time> at) {

@@ -23,6 +23,7 @@ class PlaceKeeper {
   void key_pressed(Time now);
   // The box goes on by itself, and its viewer may have gone to another screen.
   void left_alone();
+  void set_keys(Keys keys);
   // From now on the owner's word counts, and not the picture.
   void name(Place place, std::optional<Time> at);
   // Dates a place that has just been named.
@@ -50,6 +51,7 @@ class PlaceKeeper {
   Cadence cadence_;
   bool owner_names_place_;
   Viewer viewer_;
+  Keys keys_ = Keys::kFresh;
   Time touched_;
   FrameIndex first_ = 0;
   std::optional<Place> named_;

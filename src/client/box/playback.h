@@ -48,6 +48,7 @@ class Playback {
   void showing(Time now, FrameIndex frame);
   void reached(Place place, std::optional<Time> at);
   void key_pressed(Time now);
+  void set_keys(Keys keys) { keeper_.set_keys(keys); }
   void left_alone() { keeper_.left_alone(); }
   void viewer_leaves() { viewer_leaves_ = true; }
   void recall(Time now) { saver_.recall(now, keeper_.is_reconnecting()); }

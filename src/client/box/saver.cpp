@@ -23,7 +23,10 @@ constexpr std::array kRepeatsWithACopy{3, 4};
 constexpr Duration kSlowLineAfter = 500ms;
 constexpr Duration kFirstPicture = 1s;
 constexpr Duration kLinger = 5s;
-constexpr std::size_t kMaxPending = 64;
+// Enough to remove every bookmark that a film may have and set as many, and for some places.
+constexpr std::size_t kMaxPending = 2 * kMaxBookmarks + 8;
+// Further changes of bookmarks wait their turn, or their repeats would use up the box's allowance.
+constexpr std::size_t kEditsAtOnce = 32;
 
 std::int64_t box_ms(Time now) { return now.time_since_epoch() / 1ms; }
 
@@ -98,12 +101,13 @@ void Saver::add(Time now, std::optional<Reached> reached, SaveKind kind) {
       ++sequence_, reached ? ++ids_ : 0, reached.value_or(Reached{{}, now, now}), kind, {now, now}};
   if (saves_.size() == kMaxPending) {
     auto oldest = std::ranges::find_if(
-        saves_, [&](const Pending& one) { return save.speaks_for(one) || is_spoken_for(one); });
+        saves_, [&](const Pending& one) { return save.speaks_for(one) || one.is_spoken_for; });
     if (oldest == saves_.end()) oldest = saves_.begin();
     tell(now, *oldest, "too many saves are waiting for the store");
     saves_.erase(oldest);
   }
   saves_.push_back(save);
+  mark_those_spoken_for();
   if (reached) observer_.saving(now, save.id, reached->place.resume_frame(), kind);
 }
 
@@ -113,9 +117,22 @@ bool Saver::has_chosen_place_waiting() const {
   });
 }
 
-bool Saver::is_spoken_for(const Pending& save) const {
-  return std::any_of(saves_.rbegin(), saves_.rend(),
-                     [&](const Pending& later) { return later.speaks_for(save); });
+void Saver::mark_those_spoken_for() {
+  for (Pending& save : saves_) {
+    save.is_spoken_for = std::any_of(saves_.rbegin(), saves_.rend(),
+                                     [&](const Pending& later) { return later.speaks_for(save); });
+  }
+}
+
+// Those that are spoken for are not sent, so they keep no other waiting.
+bool Saver::has_its_turn(const Pending& save) const {
+  if (save.is_spoken_for) return false;
+  if (save.kind == SaveKind::kPosition) return true;
+  std::size_t ahead = 0;
+  for (const Pending* each = saves_.data(); each != &save && ahead < kEditsAtOnce; ++each) {
+    ahead += each->is_spoken_for ? 0 : 1;
+  }
+  return ahead < kEditsAtOnce;
 }
 
 void Saver::receive(Time now, Address from, const wire::Saved& saved) {
@@ -162,6 +179,7 @@ void Saver::settle(Time now, Pending answered, std::string_view why_not) {
     if (covered) tell(now, save, why_not);
     return covered;
   });
+  mark_those_spoken_for();
 }
 
 void Saver::tell(Time now, const Pending& save, std::string_view why_not) {
@@ -208,7 +226,7 @@ void Saver::advance(Time now, Address first, std::span<const Node> nodes) {
   }
   const Duration longest_wait = give_up_at_ == kNever ? kLongestWait : kLongestUrgentWait;
   for (Pending& save : saves_) {
-    if (now < save.attempts.next || is_spoken_for(save)) continue;
+    if (now < save.attempts.next || !has_its_turn(save)) continue;
     const bool has_copy = std::ranges::count(kRepeatsWithACopy, save.attempts.made) > 0;
     const Address node = attempt(now, save.attempts, longest_wait, first, nodes);
     send(now, save, node);
@@ -246,7 +264,7 @@ Time Saver::deadline() const {
   Time next = saves_.empty() ? kNever : give_up_at_;
   if (recalling_) next = std::min(next, recalling_->attempts.next);
   for (const Pending& save : saves_) {
-    if (save.attempts.next < next && !is_spoken_for(save)) next = save.attempts.next;
+    if (save.attempts.next < next && has_its_turn(save)) next = save.attempts.next;
   }
   return next;
 }

@@ -68,6 +68,7 @@ class Saver {
     Reached reached;
     SaveKind kind;
     Attempts attempts;
+    bool is_spoken_for = false;  // by a later one that waits
 
     // Whether the store needs only this one of the two.
     bool speaks_for(const Pending& earlier) const;
@@ -80,7 +81,8 @@ class Saver {
   void add(Time now, std::optional<Reached> reached, SaveKind kind);
   void settle(Time now, Pending answered, std::string_view why_not);
   void tell(Time now, const Pending& save, std::string_view why_not);
-  bool is_spoken_for(const Pending& save) const;
+  void mark_those_spoken_for();
+  bool has_its_turn(const Pending& save) const;
   Address attempt(Time now, Attempts& attempts, Duration longest_wait, Address first,
                   std::span<const Node> nodes);
   void send(Time now, const Pending& save, Address node);

@@ -29,6 +29,7 @@ struct Caller {
   void operator()(Deck::PlayerReported totals) const {
     box.player_reported({totals.frames_watched, totals.stalls});
   }
+  void operator()(box::Keys keys) const { box.set_keys(keys); }
   void operator()(box::CloseReason reason) const { box.close(now, reason); }
 
   Time now;

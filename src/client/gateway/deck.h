@@ -46,8 +46,8 @@ class Deck {
   struct SwitchTo {
     TitleId asset;
   };
-  using Call =
-      std::variant<Signal, SwitchTo, Reached, Showing, Delivered, PlayerReported, box::CloseReason>;
+  using Call = std::variant<Signal, SwitchTo, Reached, Showing, Delivered, PlayerReported,
+                            box::Keys, box::CloseReason>;
 
   static void apply(Time now, const Call& call, box::Box& box);
 

@@ -20,12 +20,19 @@ constexpr Duration kLongAgo = 1h;
 
 }  // namespace
 
+// To doubt a pause costs the household a few seconds at most. To doubt a key that sets the picture
+// moving can cost it all that is watched until the next one.
+void PlayerSession::press(settop::Press key, Duration delay) {
+  const Duration late = key.button == settop::Press::Button::kPause ? kLongestLag : kLongOutage;
+  deck_.call(delay >= late ? box::Keys::kLate : box::Keys::kFresh);
+  deck_.press(key);
+}
+
 void PlayerSession::open(Time now, std::optional<FrameIndex> frame, box::Opening opening) {
   ensure(!is_open(), "a player's session is closed before it opens again");
   const bool is_chosen = opening == box::Opening::kChosen;
-  const Time known_at = is_chosen ? now : now - kLongAgo;
-  sitting_ = {
-      .may_only_refill = !is_chosen, .reached_at = known_at, .heard_at = {known_at, known_at}};
+  sitting_ = is_chosen ? Sitting{.reached_at = now, .heard_at = {now, now}}
+                       : Sitting{.may_only_refill = true, .reached_at = now - kLongAgo};
   tuning_ = {.frame = frame, .opening = opening};
   tune_in();
 }
@@ -55,9 +62,7 @@ void PlayerSession::key_pressed() {
 }
 
 void PlayerSession::key_pressed_since(Time earliest) {
-  // A reconnection's first reports have no earlier one to be dated by.
-  const bool is_undated = sitting_.heard_at[0] + kLongAgo / 2 < earliest;
-  if (is_undated) sitting_.reached_at = std::max(sitting_.reached_at, earliest);
+  if (sitting_.is_undated()) sitting_.reached_at = std::max(sitting_.reached_at, earliest);
   key_pressed();
 }
 
@@ -109,7 +114,7 @@ void PlayerSession::reports(Time now, const Report& report) {
 // how much.
 Seconds PlayerSession::follow_picture(Time now, Seconds place) {
   const Seconds moved = place - std::exchange(sitting_.reported, place).value_or(place);
-  const Time set_off_at = std::max(sitting_.reached_at, sitting_.heard_at[0]);
+  const Time set_off_at = std::max(sitting_.reached_at, sitting_.heard_at[0].value_or(Time::min()));
   sitting_.heard_at = {sitting_.heard_at[1], now};
   if (moved == 0) return 0;
   const Seconds played = std::clamp(moved, 0.0, to_seconds(now - set_off_at));

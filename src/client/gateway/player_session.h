@@ -45,6 +45,7 @@ class PlayerSession final : public settop::Screen {
 
   // What the viewer did.
   void key_pressed();
+  void press(settop::Press key, Duration delay);  // for the box, after so long on its way
   void sought(Time now);
   void viewer_leaves() { deck_.call(Deck::Signal::kViewerLeaves); }
   // The player starts where no viewer chose to. A later saved place stays until the player passes
@@ -89,6 +90,9 @@ class PlayerSession final : public settop::Screen {
 
   // What has been learned since the box last opened.
   struct Sitting {
+    // A reconnection's first reports have no earlier one to be dated by.
+    bool is_undated() const { return !heard_at[0]; }
+
     bool may_only_refill = false;  // the player came back by itself, and has not been seen to play
     bool saw_the_end = false;
     std::optional<FrameIndex> saved;  // in the store, once that has answered
@@ -97,9 +101,9 @@ class PlayerSession final : public settop::Screen {
     std::optional<Place> named;
     std::optional<FrameIndex> shown;
 
-    std::optional<Seconds> reported;  // since the last seek
-    Time reached_at;                  // at the earliest
-    std::array<Time, 2> heard_at;     // the last two reports, the earlier first
+    std::optional<Seconds> reported;              // since the last seek
+    Time reached_at;                              // at the earliest
+    std::array<std::optional<Time>, 2> heard_at;  // the last two reports, the earlier first
     std::optional<Time> spoke_at;
     Duration cut_off_for{};
     Lull lull = Lull::kNone;

@@ -217,7 +217,8 @@ class PushedPlayer final : public Player {
       }
       return connect(box::Opening::kChosen);
     }
-    if (!is_page_) session_->key_pressed();
+    if (is_page_) return session_->press(key, key_delay);
+    session_->key_pressed();
     deck_.press(key);
   }
   void quit() override {
@@ -238,6 +239,8 @@ class PushedPlayer final : public Player {
     session_->takes_film();
     session_->reached({run.last, false, Evidence::kReported}, now_);
   }
+
+  Duration key_delay{};  // of the page's
 
  private:
   bool is_page_;

@@ -44,7 +44,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
       : directory_(directory),
         network_(network),
         registry_(directory, links_),
-        upstream_(links_, policy_, registry_, network, counters_),
+        clock_(config.date),
+        upstream_(links_, policy_, registry_, clock_, network, counters_),
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, upstream_,
                counters_),
         buffer_(config.synch_buffer, supply_, counters_),
@@ -53,7 +54,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         fetcher_(directory, plant_of(config), buffer_, links_, health_, cpu_, counters_,
                  std::bind_front(&State::fetched, this)),
         supply_(directory, policy_, sender_, buffer_, flash_, fetcher_, counters_),
-        boxes_(config, store, network, counters_),
+        boxes_(config, store, clock_, network, counters_),
         sender_(plant_of(config), directory, network, supply_, *this, counters_, config.lanes,
                 &boxes_.doorways()),
         policy_(limits_of(config, directory), sender_, *this),
@@ -274,6 +275,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     const Duration lag = now - std::exchange(beat_at_, now + Beacon::kPeriod);
     govern(now, lag);
     upstream_.review_beacons(now);
+    if (!boxes_.knows_date(now)) upstream_.ask_date(now);
     health_.review(now, cpu_.is_late() || governor_.is_catching_up());
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);
@@ -376,6 +378,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   transport::CpuMeter cpu_;
   capacity::Governor governor_;
   RegistryClient registry_;
+  StandInClock clock_;
   Upstream upstream_;
   transport::Links links_;
   SynchBuffer buffer_;

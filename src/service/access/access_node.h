@@ -14,6 +14,7 @@
 #include "service/flash/tier.h"
 #include "service/sharing/access_policy.h"
 #include "service/store/session_store.h"
+#include "service/store/store_config.h"
 
 namespace kvod::access {
 
@@ -43,8 +44,8 @@ struct Config {
   Findings findings;  // of an earlier process
   flash::Config flash;
   std::vector<ServiceGroup> service_groups;  // of its hub
-  double records_days = 35;                  // as the store keeps them
-  wire::Lanes* lanes = nullptr;              // without any, its own thread sends the film
+  double records_days = store::Retention().records_days;
+  wire::Lanes* lanes = nullptr;  // without any, its own thread sends the film
 };
 
 struct ServiceGroupStatus {

@@ -52,6 +52,7 @@ TEST_F(FullNode, TellsOfItsRefusalsByTitleForAMinute) {
 }
 
 TEST_F(FullNode, JudgesATokenByTheDateAsItIsNow) {
+  servers[1].stopped = true;  // two would outvote the node
   clock_error = 1e10;
   start_node();
   run(1s);

@@ -15,13 +15,13 @@ auth::Keys keys_of(const Config& config) {
 
 }  // namespace
 
-Boxes::Boxes(const Config& config, const store::SessionStore& store, wire::Network& network,
-             transport::Counters& counters)
+Boxes::Boxes(const Config& config, const store::SessionStore& store, const StandInClock& clock,
+             wire::Network& network, transport::Counters& counters)
     : store_(store),
       network_(network),
       doorways_(keys_of(config), Random(config.seed, raw(config.id)).next(), network, config.lanes),
       signer_(keys_of(config)),
-      date_(config.date),
+      clock_(clock),
       counters_(counters) {}
 
 std::optional<Boxes::Received> Boxes::receive(Time now, Address from, ByteView datagram) {
@@ -97,7 +97,7 @@ bool Boxes::awaits_leave(Time now) const {
 
 store::Date Boxes::date(Time now) const {
   if (const std::optional<store::Date> agreed = store_.agreed_date(now)) return *agreed;
-  return store::Date(std::chrono::milliseconds(static_cast<std::int64_t>(1000 * date_(now))));
+  return clock_.date(now);
 }
 
 }  // namespace kvod::access

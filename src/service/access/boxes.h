@@ -9,6 +9,7 @@
 #include "protocol/wire/session.pb.h"
 #include "service/access/access_node.h"
 #include "service/access/doorways.h"
+#include "service/access/stand_in_clock.h"
 
 namespace kvod::access {
 
@@ -20,8 +21,8 @@ class Boxes {
     wire::FromBox message;
   };
 
-  Boxes(const Config& config, const store::SessionStore& store, wire::Network& network,
-        transport::Counters& counters);
+  Boxes(const Config& config, const store::SessionStore& store, const StandInClock& clock,
+        wire::Network& network, transport::Counters& counters);
 
   // Takes a session datagram of any version, and tells a box that it cannot understand why not.
   std::optional<Received> receive(Time now, Address from, ByteView datagram);
@@ -44,7 +45,8 @@ class Boxes {
   Time deadline() const { return doorways_.deadline(); }
   Doorway::Tally tally() const { return doorways_.tally(); }
 
-  store::Date date(Time now) const;  // the store's, or until that is known the node's own
+  store::Date date(Time now) const;  // the store's, or until that is known a guess
+  bool knows_date(Time now) const { return store_.agreed_date(now).has_value(); }
   auth::WallTime wall_time(Time now) const { return floor<std::chrono::seconds>(date(now)); }
   const auth::GrantSigner& signer() const { return signer_; }
   // The boxes of each other version that have been heard in the last minute or two.
@@ -57,7 +59,7 @@ class Boxes {
   wire::Network& network_;
   Doorways doorways_;
   auth::GrantSigner signer_;
-  std::function<Seconds(Time)> date_;
+  const StandInClock& clock_;
   transport::Counters& counters_;
   // Each one's version, in this minute and in the one before.
   std::array<std::map<Address, int>, 2> rejected_;

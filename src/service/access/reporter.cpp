@@ -124,7 +124,7 @@ void Reporter::keep_up(Time now, Session& session) {
   if (starts && !session.meter.play() && session.meter.sent(now) < kLongestProbe) return;
   session.report_at = now + store::SessionReport::kEvery;
   session.reported = true;
-  enqueue(session.report, now, &session.grant);
+  enqueue(session.report, now);
   if (starts) urgent_.push_back(session.report.name);
 }
 
@@ -140,7 +140,7 @@ void Reporter::answer_roll_call(Time now, const store::SessionReport& report,
 }
 
 void Reporter::report_afresh(Time now, const Session& session) {
-  if (session.reported) enqueue(session.report, now, &session.grant);
+  if (session.reported) enqueue(session.report, now);
 }
 
 void Reporter::finish(Time now, const Session& session,
@@ -221,7 +221,8 @@ Reporter::Unanswered* Reporter::enqueue(const store::SessionReport& report, Time
 void Reporter::answered(Time now, const store::SessionReport& told) {
   const auto found = unanswered_.find(told.name);
   if (found == unanswered_.end() || found->second.report != told) return;
-  if (const Unanswered& entry = found->second; entry.grant && entry.tries > 1) {
+  const Unanswered& entry = found->second;
+  if (told.end != SessionEnd::kNotYet && entry.grant && entry.tries > 1) {
     const auth::Grant grant = redated(*entry.grant, guessed_.error_of(told.name).value_or(0ms));
     late_grants_.add(now, {told.name.subscriber, told.screen}, grant, entry.end_of_grant);
   }

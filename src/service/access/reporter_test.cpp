@@ -54,7 +54,8 @@ class Reporting : public testing::Test, wire::Network {
   std::vector<std::function<void(Time)>> tasks_;
   store::MemoryStore::Client client_{memory};
   transport::Counters counters_;
-  Boxes boxes_{Config{}, client_, *this, counters_};
+  StandInClock clock_{Config().date};
+  Boxes boxes_{Config{}, client_, clock_, *this, counters_};
   Directory directory_;
   Reporter reporter_{Config{}, directory_, client_, boxes_, counters_};
 };

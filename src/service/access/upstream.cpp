@@ -34,6 +34,16 @@ void Upstream::send(ServerId id, const sharing::ToServer& message) {
   links_.send(raw(id), transport::encode(message, server.agreed_offset));
 }
 
+void Upstream::ask_date(Time now) {
+  for (auto& [id, server] : servers_) {
+    if (now < server.ask_date_at) continue;
+    server.ask_date_at = now + std::chrono::seconds(1);
+    wire::link::Message message;
+    message.set_asks_date(true);
+    links_.send(id, std::move(message));
+  }
+}
+
 // News of a title stops coming with its last viewer.
 void Upstream::note(Server& server, const sharing::Position& position) {
   const TitleId title = position.title;
@@ -129,6 +139,11 @@ void Upstream::link_down(Time now, PeerId server) {
 void Upstream::message(Time now, PeerId id, const wire::link::Message& message) {
   if (message.has_membership()) return regroup(now, id, message.membership());
   if (message.has_viewing_reply()) return registry_.hear(ServerId{id}, message.viewing_reply());
+  if (message.has_date_ms()) {
+    constexpr std::int64_t kLatestMs = std::int64_t{1} << 43;  // so that no sum overflows
+    const std::chrono::milliseconds date(std::clamp<std::int64_t>(message.date_ms(), 0, kLatestMs));
+    return clock_.hear(now, ServerId{id}, store::Date(date));
+  }
   if (message.has_lost_node()) {
     return lost_peers_.hear(now, ServerId{id}, AccessId{message.lost_node()}, servers_.size());
   }

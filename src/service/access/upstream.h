@@ -10,6 +10,7 @@
 #include "protocol/transport/link/links.h"
 #include "service/access/lost_peers.h"
 #include "service/access/registry_client.h"
+#include "service/access/stand_in_clock.h"
 #include "service/sharing/access_policy.h"
 
 namespace kvod::access {
@@ -21,14 +22,16 @@ class Upstream final : public transport::Links::Listener {
   using PeerId = transport::Links::PeerId;
 
   Upstream(transport::Links& links, sharing::AccessPolicy& policy, RegistryClient& registry,
-           wire::Network& network, transport::Counters& counters)
+           StandInClock& clock, wire::Network& network, transport::Counters& counters)
       : links_(links),
         policy_(policy),
         registry_(registry),
+        clock_(clock),
         network_(network),
         counters_(counters) {}
 
   void send(ServerId server, const sharing::ToServer& message);
+  void ask_date(Time now);  // of each server that has not been asked for a second
 
   // Each server multicasts a beacon, to show that its groups reach the node. If their link may
   // rest, the node listens only until it has heard one, and again when a block does not come.
@@ -61,6 +64,7 @@ class Upstream final : public transport::Links::Listener {
     std::map<Address, int> joins;
     std::deque<std::pair<Time, Address>> leaves;  // that it has ordered, and when
     Time reviewed_at = Time::min();
+    Time ask_date_at = Time::min();
     std::optional<Address> beacon;
     bool listening = false;
     Time quiet_since = Time::min();  // its last beacon, or when the node began to listen
@@ -77,6 +81,7 @@ class Upstream final : public transport::Links::Listener {
   transport::Links& links_;
   sharing::AccessPolicy& policy_;
   RegistryClient& registry_;
+  StandInClock& clock_;
   wire::Network& network_;
   transport::Counters& counters_;
   std::map<PeerId, Server> servers_;

@@ -35,6 +35,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   State(const Config& config, const Directory& directory, wire::Network& network,
         media::Shelf& shelf)
       : id_(config.id),
+        date_(config.date),
         directory_(directory),
         shelf_(shelf),
         network_(network),
@@ -140,6 +141,8 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
       sender_.receiver(node).set_hears_groups(message.hears_groups());
     } else if (message.has_viewing()) {
       testify(now, node, message.viewing());
+    } else if (message.has_asks_date()) {
+      tell_date(now, node);
     } else if (const auto decoded = transport::decode_to_server(message)) {
       const TitleId title{message.subscribe().title()};
       if (message.has_subscribe() && held(title) != nullptr) customers_[title].insert(node);
@@ -147,6 +150,12 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     } else {
       ++counters_["link_message_malformed"];
     }
+  }
+
+  void tell_date(Time now, Links::PeerId node) {
+    wire::link::Message message;
+    message.set_date_ms(static_cast<std::int64_t>(1000 * date_(now)));
+    links_.send(node, std::move(message));
   }
 
   void testify(Time now, Links::PeerId node, const wire::link::Viewing& viewing) {
@@ -237,6 +246,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   }
 
   ServerId id_;
+  std::function<Seconds(Time)> date_;
   const Directory& directory_;
   media::Shelf& shelf_;
   wire::Network& network_;

@@ -23,6 +23,8 @@ struct Config {
   // An earlier process may have spent the budget of the last second, so this one waits that out.
   bool restarted = false;
   wire::Lanes* lanes = nullptr;  // without any, its own thread sends the film
+  // Seconds since 1970, for access nodes that have not reached the store.
+  std::function<Seconds(Time now)> date = [](Time now) { return to_seconds(now); };
 };
 
 struct Status {

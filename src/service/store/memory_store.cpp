@@ -8,7 +8,10 @@ Date date_of(Time now) { return Date(std::chrono::floor<Date::duration>(now.time
 }  // namespace
 
 MemoryStore::MemoryStore(Schedule schedule, std::uint64_t seed)
-    : schedule_(std::move(schedule)), random_(seed), random_for_reports_(seed, 1) {}
+    : schedule_(std::move(schedule)),
+      random_(seed),
+      random_for_reports_(seed, 1),
+      random_for_grants_(seed, 2) {}
 
 SaveOutcome MemoryStore::save(Time now, const Save& save) {
   const SaveOutcome outcome = records_[save.viewing].save(save, date_of(now));
@@ -68,7 +71,7 @@ void MemoryStore::Client::recall(Viewing viewing, std::uint8_t screen,
 void MemoryStore::Client::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
   const bool is_the_nodes_own = save.kind == Save::Kind::kNoPlace && save.sequence == 0;
   submit(
-      is_the_nodes_own ? store_.random_for_reports_ : store_.random_,
+      is_the_nodes_own ? store_.random_for_grants_ : store_.random_,
       [=](MemoryStore& store, Time now) { return store.save(now, save); }, std::move(done));
 }
 

@@ -46,8 +46,10 @@ class MemoryStore {
   void report(Time now, const SessionReport& report);
 
   Schedule schedule_;
+  // Each kind of request draws apart, so that more of one kind changes no other's delays.
   Random random_;
   Random random_for_reports_;
+  Random random_for_grants_;
   std::map<Viewing, ViewingRecord> records_;
   std::map<SessionName, SessionReport> reports_;
   std::map<SubscriberId, Household> households_;

@@ -14,8 +14,6 @@
 
 namespace kvod::store {
 
-inline constexpr std::size_t kMaxBookmarks = 200;  // for each viewing; they fit one datagram
-
 // One household's places and bookmarks in one film.
 struct Viewing {
   SubscriberId subscriber{};

@@ -169,6 +169,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void call(Call call) override {
     std::visit([this](const auto& what) { obey(what); }, call);
   }
+  void obey(box::Keys /*keys*/) {}
   void obey(Signal signal) {
     if (signal == Signal::kDiscardFilm) has.clear();
     if (signal == Signal::kPlayerPlays || signal == Signal::kPlayerFetches) ++signs_of_play;

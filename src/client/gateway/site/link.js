@@ -5,7 +5,7 @@ const REPORT_EVERY_MS = 200;
 export class Link {
   constructor(opening, { onFrame, onSubtitles, onNotice, onLost }) {
     this.frame = this.reported = -1;
-    this.heardAt = performance.now();
+    this.madeAt = this.heardAt = performance.now();
     this.socket = new WebSocket(`${location.origin.replace('http', 'ws')}/api/play`);
     this.socket.binaryType = 'arraybuffer';
     this.socket.onopen = () => this.socket.send(JSON.stringify(opening));
@@ -27,7 +27,7 @@ export class Link {
   press(line) {
     if (this.socket.readyState !== WebSocket.OPEN) return;
     this.reported = this.frame;
-    this.socket.send(`${this.frame} ${line}`);
+    this.socket.send(`${this.frame}@${Math.round(performance.now() - this.madeAt) % 2 ** 32} ${line}`);
   }
 
   // Settles once the gateway has heard of it, or the connection has failed.

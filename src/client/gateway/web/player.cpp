@@ -19,6 +19,7 @@
 #include "client/gateway/tuner.h"
 #include "client/gateway/web/catalog.h"
 #include "client/gateway/web/feed.h"
+#include "client/gateway/web/transit.h"
 
 namespace kvod::gateway {
 
@@ -197,8 +198,14 @@ class Player final : public Outbox, public settop::Screen {
   }
 
   bool obey(const std::string& text) try {
-    const auto [number, line] =
-        std::pair<std::string, std::string>(absl::StrSplit(text, absl::MaxSplits(' ', 1)));
+    using Halves = std::pair<std::string, std::string>;
+    const auto [head, line] = Halves(absl::StrSplit(text, absl::MaxSplits(' ', 1)));
+    const auto [number, stamp] = Halves(absl::StrSplit(head, absl::MaxSplits('@', 1)));
+    Duration delay{};
+    if (std::uint32_t ms = 0; !stamp.empty()) {
+      if (!absl::SimpleAtoi(stamp, &ms)) return refuse_as_malformed();
+      delay = transit_.delay_of(io::Loop::now(), std::chrono::milliseconds(ms));
+    }
     FrameIndex frame = 0;
     if (!absl::SimpleAtoi(number, &frame)) return refuse_as_malformed();
     if (std::size_t track = 0;
@@ -212,7 +219,7 @@ class Player final : public Outbox, public settop::Screen {
     const auto press = line.empty() ? std::nullopt : std::optional(settop::Press::parse(line));
     session_->spoke(io::Loop::now());
     if (frame >= 0) session_->shows(frame);
-    if (press) tuner_.press(*press);
+    if (press) session_->press(*press, delay);
     return true;
   } catch (const UsageError&) {
     return refuse_as_malformed();
@@ -234,6 +241,7 @@ class Player final : public Outbox, public settop::Screen {
   beast::websocket::stream<Channel&, false> socket_;
   const Services& services_;
   Tuner tuner_;
+  Transit transit_;
   std::optional<PlayerSession> session_;
   std::optional<Feed> feed_;
   Pass pass_;  // as the page has it

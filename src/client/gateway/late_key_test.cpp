@@ -1,0 +1,65 @@
+// A page's keys that were held up on their way.
+#include <gtest/gtest.h>
+
+#include "client/box/test_household.h"
+#include "client/gateway/test_players.h"
+#include "client/gateway/web/transit.h"
+
+namespace kvod::gateway::test {
+namespace {
+
+TEST(Transit, TellsHowLongEachMessageOfABatchWasHeldUp) {
+  web::Transit transit;
+  const Time start(1h);
+  EXPECT_EQ(transit.delay_of(start, 5s), 0s);
+  EXPECT_EQ(transit.delay_of(start + 60s, 65s), 0s);
+  EXPECT_EQ(transit.delay_of(start + 70s, 66s), 9s);
+  EXPECT_EQ(transit.delay_of(start + 70s, 71s), 4s);
+  EXPECT_EQ(transit.delay_of(start + 71s, 76s), 0s);
+}
+
+TEST(Transit, GetsOverAPagesClockThatStoodStillOrLeapt) {
+  web::Transit transit;
+  const Time start(1h);
+  transit.delay_of(start, 0s);
+  transit.delay_of(start + 15s, 1s);
+  EXPECT_EQ(transit.delay_of(start + 19s, 5s), 0s);
+  EXPECT_EQ(transit.delay_of(start + 20s, 500s), 0s);
+  EXPECT_EQ(transit.delay_of(start + 21s, 501s), 0s);
+}
+
+class LateKey : public box::test::Household {
+ protected:
+  // Where a box resumes that quit at frame 20,000, just before the page's key arrived.
+  FrameIndex resume_after(settop::Press key, Duration delay) {
+    box::Options its = options(0);
+    its.token = token(auth::Terms{0, 2});
+    PushedPlayer& page = page_.emplace(*this, its, Sabotage::kNone, true);
+    const auto play = [&](Duration length) {
+      for (const Time until = now + length; now < until; run(40ms)) page.advance(40ms, true);
+    };
+    page.mode = Device::Mode::kPlaying;
+    page.switch_on();
+    play(3s);
+    switch_on(1, auth::Terms{1, 2}, 20'000, 1s).box.close(now);
+    play(1s);
+    page.key_delay = delay;
+    page.press(key);
+    play(25s);
+    return switch_on(2, auth::Terms{1, 2}, std::nullopt).frames.at(0).second;
+  }
+
+ private:
+  std::optional<PushedPlayer> page_;
+};
+
+TEST_F(LateKey, ThatPausesUndoesNothing) { EXPECT_GE(resume_after({Button::kPause}, 4s), 20'000); }
+TEST_F(LateKey, ThatJumpsUndoesNothingAfterALongOutage) {
+  EXPECT_GE(resume_after({Button::kJump, 5000}, 12s), 20'000);
+}
+TEST_F(LateKey, CountsIfItWasOnlyALittleLate) {
+  EXPECT_LT(resume_after({Button::kPause}, 1s), 500);
+}
+
+}  // namespace
+}  // namespace kvod::gateway::test
