@@ -28,6 +28,27 @@ TEST_F(Outage, OfEveryServerIsNotBilled) {
   EXPECT_NEAR(billed(), seen_by(home), 1);
 }
 
+TEST_F(Outage, OfEveryServerIsNotPaidForByFilmThatWasSkipped) {
+  Home& home = switch_on(0);
+  const auto skip_about = [&] {
+    for (int skips = 0; skips < 8; ++skips, run(2s)) home.box.skip(now, 30);
+  };
+  skip_about();
+  for (access::test::Server& server : servers) server.stopped = true;
+  run(40s);
+  for (access::test::Server& server : servers) server.stopped = false;
+  run(5s);
+  skip_about();
+  home.box.close(now);
+  run(5s);
+  EXPECT_NEAR(billed(), seen_by(home), 2);
+  Duration counted{};
+  for (const auto& [arrived, sent] : memory().reports().begin()->second.sent_by_stay) {
+    counted += sent;
+  }
+  EXPECT_GT(to_seconds(counted), 0.9 * seen_by(home)) << "without the box's word";
+}
+
 TEST_F(Outage, OfALinkThatFlapsBillsNoFilmTwice) {
   for (const Duration cut : {700ms, 1500ms, 3000ms}) {
     Home& home = switch_on(0);
@@ -80,6 +101,23 @@ TEST_F(Outage, ThatLosesTheStoresWordOfACloseDoesNotReviveTheGrant) {
   run(5s);
   const Home& again = switch_on(1, {}, std::nullopt, 3s);
   EXPECT_EQ(again.refusal, Refusal::kNoSuchTitle);
+}
+
+TEST_F(Outage, ThatRestoresAnEarlierCloseDoesNotReviveALaterGrant) {
+  switch_on(0).box.close(now);
+  run(2s);
+  const store::MemoryStore backup = memory();
+  Home& later = switch_on(0);
+  later.box.close(now);
+  run(5s);
+  memory() = backup;
+  retire_film();
+  Options its = options(1);
+  its.token = token({});
+  Home& again = homes.emplace_back(*this, its);
+  again.box.reopen(now, {kFilm, later.grants.at(0)}, 0, Opening::kReconnect);
+  run(3s);
+  EXPECT_TRUE(again.refusal);
 }
 
 TEST_F(Outage, OfABoxLeavesItAGrantThatNobodyHasEnded) {

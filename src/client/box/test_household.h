@@ -54,6 +54,9 @@ class Household : public Field {
   void change_cluster_key() {
     auth::rotate(keys.cluster);
     keys.cluster.previous.reset();
+    restart_all();
+  }
+  void restart_all() {
     for (access::test::Server& server : servers) server.stopped = true;
     for (const auto& [id, address] : directory.servers) servers.emplace_back(*this, id);
     for (Node& one : nodes) one.start();

@@ -137,7 +137,7 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   GrantEvidence evidence{
       .verified = boxes_.signer().verify(want.ticket(), screen, title.edition_id()),
       .token_admits = claim.admits(boxes_.wall_time(now))};
-  const GrantLookup::Search search = search_for(now, claim, title);
+  GrantLookup::Search search = search_for(now, claim, title);
   if (const auto& shown = evidence.verified; shown && shown->session == want.session()) {
     // The copy that a resume gets ahead of its admission comes from a reading of this film alone.
     if (shown->was_given_to(want.session()) || search.scope == Scope::kThisFilm) return evidence;
@@ -150,33 +150,25 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   if (want.ticket().empty()) return evidence;
   if (!evidence.verified) ++counters_["ticket_rejected"];
   queries_[screen] = {title.id};
-  const bool is_signed = evidence.verified.has_value();
-  lookup_.ask(now, search, [=, this, id = title.id](Time then, Reply reply, const auto& found) {
-    Query finding{id, found, then + kFindingKeptFor};
-    if (reply != Reply::kSilence && search.scope == Scope::kEveryFilm && evidence.verified &&
-        has_lapsed_unplayed(*evidence.verified, found, boxes_.date(then))) {
-      finding.found = to_stored(*evidence.verified, store::SessionEnd::kQuit);
+  search.shown = evidence.verified;
+  lookup_.ask(now, search, [=, this](Time then, Reply reply, auto found) {
+    const std::optional<auth::Grant>& shown = search.shown;
+    if (search.scope == Scope::kEveryFilm) {
+      // A signature outlasts the viewing's close. So where only a grant can admit the screen,
+      // somebody who hears of closes must say that it is open. Until one does, each Want asks
+      // again.
+      if (reply == Reply::kSilence || (reply == Reply::kWitness && !shown)) {
+        queries_.erase(screen);
+        return;
+      }
+      if (reply == Reply::kWhole && shown &&
+          has_lapsed_unplayed(*shown, found, boxes_.date(then))) {
+        found = to_stored(*shown, store::SessionEnd::kQuit);
+      }
     }
-    if (reply == Reply::kSilence && search.scope == Scope::kEveryFilm) {
-      confirm_with_servers(then, screen, finding, is_signed);
-    } else {
-      queries_[screen] = finding;
-    }
+    queries_[screen] = {search.title, found, then + kFindingKeptFor};
   });
   return std::nullopt;
-}
-
-// A signature outlasts the viewing's close. So where only a grant can admit the screen, somebody
-// who hears of closes must say that it is open. Until one does, each Want asks the store again.
-void AdmissionControl::confirm_with_servers(Time now, ScreenId screen, const Query& finding,
-                                            bool is_signed) {
-  registry_.ask(now, screen, finding.title, [=, this](Time, Verdict verdict, const auto&) {
-    if (verdict == Verdict::kAdmitted && is_signed) {
-      queries_[screen] = finding;
-    } else {
-      queries_.erase(screen);
-    }
-  });
 }
 
 // The dearer search is made only where nothing but a grant could admit the screen.
@@ -189,8 +181,10 @@ GrantLookup::Search AdmissionControl::search_for(Time now, const auth::Claim& cl
 void AdmissionControl::check_grant(Time now, const Session& session) {
   const Title* title = directory_.find(session.title);
   if (title == nullptr) return;
+  GrantLookup::Search search = search_for(now, session.caller.claim, *title);
+  search.shown = session.grant;
   lookup_.ask(
-      now, search_for(now, session.caller.claim, *title),
+      now, search,
       [this, caller = session.caller, grant = session.grant](Time, Reply reply, const auto& found) {
         const std::optional<Refusal> ended = found ? end_of(grant, *found) : std::nullopt;
         if (ended || reply == Reply::kWhole) {

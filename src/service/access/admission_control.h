@@ -133,7 +133,6 @@ class AdmissionControl {
   // Empty while somebody is being asked.
   std::optional<GrantEvidence> gather_evidence(Time now, const auth::Claim& claim,
                                                const wire::Want& want, const Title& title);
-  void confirm_with_servers(Time now, ScreenId screen, const Query& finding, bool is_signed);
   GrantLookup::Search search_for(Time now, const auth::Claim& claim, const Title& title) const;
   void ask_store(Time now, const FinalRefusal& refusal,
                  const std::optional<store::StoredGrant>& registered);

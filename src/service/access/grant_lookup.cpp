@@ -22,6 +22,12 @@ bool has_gone_on(std::uint8_t screen, TitleId film, store::Date session_began,
   return elsewhere > here;
 }
 
+// The end of an earlier session says nothing of the grant that is shown.
+bool has_found_its_end(const GrantLookup::Search& search) {
+  return search.found && !search.found->is_open() &&
+         (!search.shown || search.found->session_began >= search.shown->began);
+}
+
 }  // namespace
 
 void GrantLookup::ask(Time now, const Search& search, Done done) {
@@ -33,7 +39,7 @@ void GrantLookup::ask(Time now, const Search& search, Done done) {
 }
 
 void GrantLookup::hear(Time now, std::uint64_t number, const store::Recalled& recalled) {
-  auto& [screen, film, title, scope, found] = open_.at(number).search;
+  auto& [screen, film, title, scope, found, shown] = open_.at(number).search;
   const std::optional<store::StoredGrant>& stored = recalled.grant;
   if (stored && (!found || stored->session_began >= found->session_began)) found = stored;
   if (scope == Scope::kThisFilm || !found || !found->is_open()) return settle(now, number);
@@ -45,7 +51,7 @@ void GrantLookup::hear(Time now, std::uint64_t number, const store::Recalled& re
 
 void GrantLookup::hear(Time now, std::uint64_t number,
                        const std::vector<store::Position>& positions) {
-  auto& [screen, film, title, scope, found] = open_.at(number).search;
+  auto& [screen, film, title, scope, found, shown] = open_.at(number).search;
   if (found && has_gone_on(screen.second, film, found->session_began, positions)) {
     found->end = store::SessionEnd::kDisplaced;
   }
@@ -55,19 +61,27 @@ void GrantLookup::hear(Time now, std::uint64_t number,
 void GrantLookup::settle(Time now, std::uint64_t number, Reply reply) {
   const Question question = std::move(open_.extract(number).mapped());
   const Search& search = question.search;
-  const bool has_ended = search.found && !search.found->is_open();
-  if (search.scope == Scope::kThisFilm || has_ended) return question.done(now, reply, search.found);
+  if (search.scope == Scope::kThisFilm || has_found_its_end(search)) {
+    return question.done(now, reply, search.found);
+  }
   // A store that is silent, or restored from a backup, may not know of a close that a server heard.
-  const auto heard = [question, reply](Time then, auto /*verdict*/,
+  const auto heard = [question, reply](Time then, RegistryClient::Verdict verdict,
                                        const store::StoredGrant& word) {
-    std::optional<store::StoredGrant> found = question.search.found;
-    if (word.is_open() || (found && found->session_began > word.session_began)) {
-      return question.done(then, reply, found);
+    Search result = question.search;
+    std::optional<store::StoredGrant>& found = result.found;
+    if (!word.is_open() && (!found || found->session_began <= word.session_began)) {
+      if (!found) found = word;
+      found->session_began = word.session_began;
+      found->end = word.end;
+      if (result.shown && result.shown->began == word.session_began) {
+        found->viewing = result.shown->viewing;
+      }
     }
-    if (!found) found = word;
-    found->session_began = word.session_began;
-    found->end = word.end;
-    question.done(then, reply, found);
+    if (reply == Reply::kWhole || has_found_its_end(result)) {
+      return question.done(then, Reply::kWhole, found);
+    }
+    const bool is_witnessed = verdict == RegistryClient::Verdict::kAdmitted;
+    question.done(then, is_witnessed ? Reply::kWitness : Reply::kSilence, found);
   };
   registry_.ask(now, search.screen, search.title, heard, RegistryClient::Quorum::kAllThatAreUp);
 }

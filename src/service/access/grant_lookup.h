@@ -23,9 +23,13 @@ class GrantLookup {
     Scope scope{};
     // A server's word, which stands unless the store knows of that session or a later one.
     std::optional<store::StoredGrant> found;
+    std::optional<auth::Grant> shown;  // by the box, with a signature that holds
   };
-  // Silence does not show that a grant is open.
-  enum class Reply : std::uint8_t { kWhole, kSilence };
+  enum class Reply : std::uint8_t {
+    kWhole,
+    kWitness,  // the store is silent, but a server knows of an admission and of no close
+    kSilence,  // which does not show that a grant is open
+  };
   // Called once, later, with what has been found by then.
   using Done = std::function<void(Time, Reply, const std::optional<store::StoredGrant>&)>;
 

@@ -16,7 +16,20 @@ void PlayMeter::feed(Time now, wire::Mode mode) {
 }
 
 Duration PlayMeter::sent(Time now) const {
-  return std::min(played(now) - std::min(elsewhere_, kMostElsewhere), left_) - earlier_stays_;
+  return std::min(played_here(now), left_) - earlier_stays_;
+}
+
+void PlayMeter::write_off_starved_time(Time now) {
+  starved_ += std::max(Duration(), played_here(now) - left_);
+}
+
+void PlayMeter::keep_only(Time now, Seconds film) {
+  write_off_starved_time(now);
+  left_ = std::min(left_, played_here(now) + to_duration(film));
+}
+
+Duration PlayMeter::played_here(Time now) const {
+  return played(now) - std::min(elsewhere_, kMostElsewhere) - starved_;
 }
 
 void PlayMeter::begin_stay(Time now) {
@@ -35,6 +48,7 @@ Duration PlayMeter::fed(Time now) const {
 void PlayMeter::hear(Time now, store::Date arrived, const wire::Want& want) {
   if (want.on_trial()) elsewhere_ += played(now) - played_at_last_want_;
   played_at_last_want_ = played(now);
+  write_off_starved_time(now);
   const bool is_paused = !want.has_player_silent_ms() && mode_ == wire::PAUSE && !want.has_next() &&
                          want.current().mode() == wire::PAUSE;
   // A box that is only trying this node plays at another, if at all.

@@ -25,7 +25,11 @@ class PlayMeter {
   // The Want reached the node at `arrived`.
   void hear(Time now, store::Date arrived, const wire::Want& want);
 
+  // Call it before `hear` and `keep_only`. Play that has no film by then is never billed.
   void count_film(Seconds film) { left_ += to_duration(film); }
+  // At a command the box holds only this much. What it has dropped will never be played, so that
+  // must not be billed for a later time in which no film comes.
+  void keep_only(Time now, Seconds film);
   // The box is back from another node, which has counted the time since its last Want here.
   void begin_stay(Time now);
 
@@ -33,7 +37,9 @@ class PlayMeter {
   const std::optional<store::Play>& play() const { return play_; }
 
  private:
+  void write_off_starved_time(Time now);
   Duration played(Time now) const;
+  Duration played_here(Time now) const;
   Duration fed(Time now) const;
 
   wire::Mode mode_ = wire::PAUSE;
@@ -44,6 +50,7 @@ class PlayMeter {
   Duration played_at_last_want_{};
   Duration elsewhere_{};
   Duration left_{};
+  Duration starved_{};  // of `played_`, with no film
   Duration earlier_stays_{};
   std::optional<store::Play> play_;
 };

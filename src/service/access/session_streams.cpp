@@ -44,10 +44,12 @@ void SessionStreams::open(Time now, const Session& session, const Title& title,
                to_command(command, title.timeline, session.traits.memory));
 }
 
-void SessionStreams::control(Time now, const Session& session, const wire::Want& want) {
+void SessionStreams::control(Time now, Session& session, const wire::Want& want) {
   const Timeline* timeline = policy_.timeline_of(session.viewer);
   if (timeline == nullptr) return;
   sharing::Command command = to_command(latest_of(want), *timeline, session.traits.memory);
+  read_meter(session);
+  session.meter.keep_only(now, command.in_hand.size() * session.cadence.block_length());
   command.renews = !want.has_next();
   command.ends_outage = want.interrupted();
   command.waited = std::chrono::milliseconds(want.waited_ms());

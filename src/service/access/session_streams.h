@@ -19,7 +19,7 @@ class SessionStreams {
            const transport::LossRecord& losses);
   void open(Time now, const Session& session, const Title& title, const wire::Command& command);
   void resize(Time now, const Title& title) { policy_.resize(now, title); }
-  void control(Time now, const Session& session, const wire::Want& want);
+  void control(Time now, Session& session, const wire::Want& want);
   // Passes on what the box is like, which groups it has joined, and where its picture is.
   void follow(Time now, const Session& session, const wire::Want& want);
   // The session's part of the stream that it rides, and its headroom.
