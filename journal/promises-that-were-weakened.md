@@ -14,7 +14,7 @@ A model compared the manuals of 3.0.0 and 4.0.0. For each promise that had shrun
 |---|---|
 | A late node drops stale requests, takes no box from a peer that is only busy, and is waited for up to 3 s | With the old promises, a stop of 1 s left 6,000 viewers down for good. [With these](a-late-node-does-less.md), 16,000 recovered |
 | A control that leaves a crowd waits its turn | [It had passed jumps that were 2 s older](one-reservation-for-each-session.md) |
-| A refused box keeps quiet for as long as it is told | [Those who tried again at once harmed those who were watching](a-crowd-at-the-door.md) |
+| A refused box keeps quiet for as long as it is told | [Refused boxes that keep trying find every lull, and overfill the node](a-crowd-at-the-door.md) |
 | A save is repeated at waits that double | [At most 11 sends in 10 s, for 25](a-place-for-each-screen.md), to a store that is behind already |
 | FFmpeg resumes by RTSP only with `&start=saved` | [The guess that resumed it put a seek a minute late](rtsp-by-tcp.md#ffmpegs-clock) |
 | A scan leaves out a picture that is over 1 s late | The scan keeps to its speed, which `order` promises |
