@@ -8,6 +8,8 @@
 
 **Fix.** Filler that breaks the count straight after data shows a loss, unless there is at most a datagram of it and the data then goes on. Filler takes its place back from data that has come before.
 
+The same tester read that a leap of the counter counted as a loss if a packet with no payload declared it. Such a packet now starts the count afresh.
+
 **Cost.** A copy of filler that lands just at a picture's end counts as a loss, so its group goes to the other recorder, or is encoded.
 
-**Tests.** `Continuity.NotesALossThatFillerFollows` and `Continuity.DropsACopyThatComesAmidFiller`.
+**Tests.** `Continuity.NotesALossThatFillerFollows`, `Continuity.TakesNoLoss*` and `Continuity.DropsACopyThatComesAmidFiller`.

@@ -72,6 +72,17 @@ def await_trouble(cluster, words):
     wait_until(lambda: words in json.dumps(cluster.json("status", expect=None)))
 
 
+@contextlib.contextmanager
+def held_up(cluster, *nodes):
+    for node in nodes:
+        cluster.running[node].send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            cluster.running[node].send_signal(signal.SIGCONT)
+
+
 def logs(cluster):
     return sorted(cluster.folder.glob("server-*/*.recording"))
 
@@ -164,13 +175,10 @@ def test_a_recorder_that_restarts_waits_for_a_twin_that_is_held_up(cluster, tmp_
     order(cluster, url)
     with on_air(film, url, 100) as sender:
         wait_until(lambda: all(figures(cluster, number, "blocks")[TITLE] > 2 for number in (0, 1)))
-        cluster.running["recorder:1"].send_signal(signal.SIGSTOP)
-        try:
+        with held_up(cluster, "recorder:1"):
             cluster.switch_off("recorder:0")
             cluster.switch_on("recorder:0")
             time.sleep(10)
-        finally:
-            cluster.running["recorder:1"].send_signal(signal.SIGCONT)
         sender.wait()
     cluster.kvod("capture", "stop", TITLE)
     assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
@@ -236,6 +244,20 @@ def test_a_restore_undoes_neither_a_finished_order_nor_a_correction(cluster, fil
     cluster.empty_the_store()
     cluster.kvod("restore", cluster.folder / "while-it-waited")
     wait_until(lambda: orders(cluster) == before)
+
+
+def test_a_recording_is_replaced_whole_by_its_own_export(cluster, film):
+    record(cluster, film)
+    cluster.kvod("capture", "stop", TITLE)
+    assert pictures_of_the_film(cluster) == SENT
+    old = listed(cluster)
+    master = (cluster.folder / f"{TITLE}.ts").rename(cluster.folder / "master.ts")
+    assert "copied" in cluster.kvod("ingest", master, "--name", TITLE, "--replace").stdout
+    cluster.kvod("titles", "purge", TITLE)
+    (new,) = cluster.json("titles")["titles"]
+    assert new["id"] != old["id"]
+    assert all(new[key] == old[key] for key in ("film_id", "frames", "audio"))
+    assert pictures_of_the_film(cluster) == SENT
 
 
 def test_keep_outlasts_a_restore_that_no_recorder_saw(cluster, film):

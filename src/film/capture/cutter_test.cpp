@@ -382,6 +382,14 @@ TEST(Continuity, NotesALossThatFillerFollows) {
   }
 }
 
+TEST(Continuity, TakesNoLossFromALeapThatAPacketWithNoPayloadDeclares) {
+  std::vector<Bytes> packets = padded_pictures(10, 0);
+  packets.erase(packets.begin() + 6, packets.begin() + 10);
+  EXPECT_NE(pass_all(packets).second, Loss::kNone);
+  std::ranges::copy(Bytes{0x29, 183, 0x80}, &packets[5][3]);
+  EXPECT_EQ(pass_all(packets).second, Loss::kNone);
+}
+
 TEST(Continuity, DropsACopyThatComesAmidFiller) {
   const std::vector<Bytes> sent = padded_pictures(5, 60);
   for (int first = 59; first < 70; ++first) {

@@ -33,7 +33,11 @@ bool is_filler(ByteView packet) {
 // A packet that has come before and breaks the count is a copy. One that keeps the count may be a
 // copy too, or filler or silence, and the counter of the next new packet shows which.
 void Continuity::pass(ByteView packet, std::int64_t origin, Bytes& out) {
-  if ((packet[3] & ts::kHasPayload) == 0) return;
+  if ((packet[3] & ts::kHasPayload) == 0) {
+    if (!declares_a_leap(packet)) return;
+    release(origin, out);
+    return counter_.reset();
+  }
   const int counter = packet[3] % kCounters;
   const std::size_t hash = hash_of(ts::payload_of(packet)) + counter;
   const auto doubtful = static_cast<int>(doubtful_.size());
