@@ -1,6 +1,7 @@
 // Whatever grows with use, at the size where it would no longer fit one request to etcd.
 #include "base/core/limits.h"
 
+#include "film/capture/desk.h"
 #include "real_store.h"
 #include "service/flash/pool/stored_popularity.h"
 #include "service/store/backup/archive.h"
@@ -102,6 +103,26 @@ TEST_F(Limits, AFilmWithTheLongestHistoryTakesNoEditionButCanBeBackedUpAndRetire
   EXPECT_EQ(verify_backup(file_).titles, 1);
   catalog_.purge(catalog_.retire("News"));
   EXPECT_THAT(entries_under(store_, keys::kFilms), IsEmpty());
+}
+
+TEST_F(Limits, AFilmThatHasSeenTheMostSidecarsTakesNoMoreButCanBeRetired) {
+  write_backup_of(film_of_bytes(2 * Catalog::kMostHistoryBytes));
+  restore(store_.config(), file_, {});
+  EXPECT_THAT([&] { catalog_.amend("News", [](Film& film) { film.seen.insert(1); }); },
+              ThrowsMessage<Error>(HasSubstr("history")));
+  catalog_.purge(catalog_.retire("News"));
+  EXPECT_THAT(entries_under(store_, keys::kFilms), IsEmpty());
+}
+
+TEST_F(Limits, AnOrderThatIsOftenExtendedStopsGrowingAndLosesNoExtension) {
+  capture::Desk desk(store_.config());
+  const capture::Order first = desk.order(
+      {.urls = {"udp://239.1.1.1:5000"}, .name = "Final", .length = 3600, .stream_kbps = 6000},
+      {{0, 0x7F000001}});
+  capture::Order order;
+  for (int each = 0; each < 70; ++each) order = desk.extend("Final", 1);
+  EXPECT_THAT(order.extensions(), SizeIs(64));
+  EXPECT_EQ(order.until_ms(), first.until_ms() + 70'000);
 }
 
 TEST_F(Limits, ABackupIsCalledSoundOnlyIfItRestores) {

@@ -1,4 +1,6 @@
 // Members that crash, pause, and come back with the wrong disk.
+#include <gtest/gtest-spi.h>
+
 #include <boost/asio/ip/tcp.hpp>
 #include <csignal>
 #include <fstream>
@@ -31,8 +33,21 @@ class ForgottenWrite : public testing::TestWithParam<Disk> {
     GetParam() == Disk::kEmpty ? store_.wipe(1) : store_.roll_back(1);
   }
 
+  void run_the_last_two_unguarded() {
+    const StoreConfig& config = store_.config();
+    await([&] {
+      for (const std::size_t member : {2, 1}) {
+        std::optional<EtcdProcess>& etcd = bare_[member - 1];
+        if (etcd && etcd->running()) continue;
+        etcd.emplace(config, member, MemberFolder(store_.folder(member), config, member));
+      }
+      return find_leader(config).has_value();
+    });
+  }
+
   RealStore store_;
   Client client_{store_.config(), kPatience};
+  std::optional<EtcdProcess> bare_[2];
 };
 
 TEST_P(ForgottenWrite, SurvivesBecauseTheOthersWaitForItsHolder) {
@@ -46,21 +61,32 @@ TEST_P(ForgottenWrite, SurvivesBecauseTheOthersWaitForItsHolder) {
 }
 
 TEST_P(ForgottenWrite, IsLostWithoutTheGuard) {
-  const StoreConfig& config = store_.config();
-  std::optional<EtcdProcess> bare[2];
-  await([&] {
-    for (const std::size_t member : {2, 1}) {
-      std::optional<EtcdProcess>& etcd = bare[member - 1];
-      if (etcd && etcd->running()) continue;
-      etcd.emplace(config, member, MemberFolder(store_.folder(member), config, member));
-    }
-    return find_leader(config).has_value();
-  });
-  EXPECT_FALSE(Client::of_member(config, 2, kPatience).read("precious").has_value());
+  run_the_last_two_unguarded();
+  EXPECT_FALSE(Client::of_member(store_.config(), 2, kPatience).read("precious").has_value());
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, ForgottenWrite, testing::Values(Disk::kEmpty, Disk::kOld),
                          [](const auto& test) { return test.index == 0 ? "Empty" : "Old"; });
+
+// A machine that resumes a snapshot of its memory, like one that was only cut off, has a running
+// etcd that no guard holds back. See journal/what-two-members-cannot-know.md.
+class ResumedSnapshot : public ForgottenWrite {};
+
+TEST_P(ResumedSnapshot, ExpectedToFailLosesNoWriteThatTheOtherMemberMissed) {
+  const std::int64_t acknowledged = store_.config().latest_revision->get().revision;
+  run_the_last_two_unguarded();
+  Client client = Client::of_member(store_.config(), 2, kPatience);
+  // Others' writes soon hide the loss even from a client that remembers its last revision.
+  await([&] {
+    client.commit({put("another's", "save")});
+    return client.read("another's").value().revision >= acknowledged;
+  });
+  const bool is_kept = client.read("precious").has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+}
+
+INSTANTIATE_TEST_SUITE_P(OldDisk, ResumedSnapshot, testing::Values(Disk::kOld),
+                         [](const auto&) { return "Old"; });
 
 class UnderLoad : public testing::Test {
  protected:

@@ -94,11 +94,13 @@ void require_no_rival(Catalog& catalog, const Film& before, const Film& film) {
   }
 }
 
-// New editions are refused long before the store's limit, so that the film can still be changed,
-// retired and purged.
+// New editions are refused long before the store's limit, and new sidecars next, so that the film
+// can always be changed, retired and purged.
 void require_room(const Film& before, const Film& film) {
-  const bool is_new_edition = film.editions.size() > before.editions.size();
-  if (encode(film).size() <= (is_new_edition ? Catalog::kMostHistoryBytes : kMaxValueBytes)) return;
+  std::size_t most = kMaxValueBytes;
+  if (film.seen.size() > before.seen.size()) most = 2 * Catalog::kMostHistoryBytes;
+  if (film.editions.size() > before.editions.size()) most = Catalog::kMostHistoryBytes;
+  if (encode(film).size() <= most) return;
   throw Error(
       "'{}' has the longest history that a film may have: purge its replaced editions, or retire "
       "and purge the film and ingest it anew",

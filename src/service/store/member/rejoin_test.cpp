@@ -1,6 +1,7 @@
 #include "service/store/member/rejoin.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace kvod::store {
 namespace {
@@ -83,6 +84,13 @@ TEST(Rejoin, NobodyStartsUninvitedWhileAMemberIsMissingOrStarting) {
   }
   EXPECT_EQ(next_move({waiting(1), running(2), waiting(3)}, 0).kind, Kind::kWait);
   EXPECT_EQ(next_move({waiting(1), running(2), running(3)}, 0).kind, Kind::kRejoin);
+}
+
+// Their logs are alike even if one went back: see journal/what-two-members-cannot-know.md.
+TEST(Rejoin, ExpectedToFailTwoMembersWithOneLogStartWithoutTheThird) {
+  const Roll roll{waiting(1, {5, 80}), waiting(2, {5, 80}), std::nullopt};
+  const Kind first = next_move(roll, 0).kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first, Kind::kLead), "first");
 }
 
 TEST(Rejoin, AnInvitationDoesNotOutliveItsGuestsRestart) {
