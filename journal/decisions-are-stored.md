@@ -5,7 +5,7 @@ Ingest worked out what the operator had meant from the checksums that a film had
 | Decision | Where it lies now | Bound |
 |---|---|---|
 | A call for protection was answered | `Film::answered` | One value |
-| A sidecar was applied by hand | `Film::described` | 256 checksums. Each new sidecar also adds 8 bytes to `seen`, which this change does not bound |
+| A sidecar was applied by hand | `Film::described` | 256 checksums. Each new sidecar also adds to `seen`, [up to a limit](what-grows-with-use.md) |
 | An edition's options and cluster keys | `Edition::provenance` | Goes with the edition |
 | A rollback | `Film::rollbacks` | 32 |
 | The basis of places, once its edition is purged | `Film::purged_current` | One value |
@@ -22,4 +22,4 @@ My first cure for a stray copy made no copy without a sidecar a second title. Te
 
 4.0.0 stored no `--clear`. For its films a seen package still counts as answered, until an answer is stored, but not where 4.0.0 may have let it pass unasked.
 
-An early first sidecar with no label still gives a film that is named by its file another title and id. An unnoted sidecar of 3.0.0 with a new date can still add a label, and ingest says so.
+A first sidecar with another title now [waits for the operator's word](bug-first-sidecar-retitled-a-film.md). One with an id and no title is still taken for the film's own. An unnoted sidecar of 3.0.0 with a new date can still add a label, and ingest says so.

@@ -229,7 +229,8 @@ def test_a_corrected_master_replaces_its_title_whatever_its_sidecar_calls_it(clu
     film = make_small_film(tmp_path / "r8.mp4", 1)
     cluster.kvod("ingest", film)
     film.with_suffix(".toml").write_text('title = "Eight"')
-    cluster.kvod("ingest", film)
+    assert "may be the next film's" in cluster.json("ingest", film)["changes"][0]
+    cluster.kvod("ingest", film, "--id", "r8")
     make_small_film(film, 2)
     assert cluster.json("ingest", "--replace", film)["title"] == "Eight"
     assert [title["frames"] for title in on_view(cluster, "r8", "Eight")] == [50]

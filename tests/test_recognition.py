@@ -268,6 +268,18 @@ def test_a_sidecars_id_takes_a_film_over_and_follows_it(cluster, tmp_path):
                 (25, "house/1", ["reel1"]), (50, "house/1", ["reel1"])]
 
 
+def test_a_first_sidecar_that_comes_early_names_only_its_own_movie(cluster, tmp_path):
+    film = make_small_film(tmp_path / "drop.mp4", 1)
+    cluster.kvod("ingest", film)
+    film.with_suffix(".toml").write_text('title = "Next"\nid = "house/next"')
+    cluster.kvod("ingest", film)
+    make_small_film(film, 2)
+    assert "may have had this sidecar" in cluster.kvod("ingest", film, expect=1).stderr
+    cluster.kvod("ingest", film, "--id", "house/next")
+    frames = {title["name"]: title["frames"] for title in on_view(cluster, "drop", "Next")}
+    assert frames == {"drop": 25, "Next": 50}
+
+
 def test_a_movie_with_no_sidecar_waits_where_others_have_windows(cluster, tmp_path):
     cluster.kvod("ingest", make_small_film(tmp_path / "known.mp4", 1))
     package(tmp_path / "p", "Licensed", "LICE1", Licensing_Window_End=CLOSED)

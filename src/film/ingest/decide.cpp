@@ -52,15 +52,18 @@ bool has_stand_in_name(const Film& film) {
          film.name.value == film.identity.value.id;
 }
 
+bool had_sidecar(const Film& film) {
+  const store::Delivered& last = film.delivered.value;
+  return last.sidecar != 0 || last.record != store::Delivered::Record::kWhole;
+}
+
 // A sidecar may come before its movie, and so lie beside the movie of the last. Nothing tells that
 // from a corrected title or year, so only its first sidecar may call a named film something else.
 bool describes_another(const Film& film, const Submission& submission) {
   const GuideEntry& guide = submission.guide;
   if (!guide.sidecar() || guide.is_sidecar_seen_by(film)) return false;
-  const store::Delivered& last = film.delivered.value;
-  const bool had_sidecar = last.sidecar != 0 || last.record != store::Delivered::Record::kWhole;
   return guide.contradicts(film) ||
-         (had_sidecar && !has_stand_in_name(film) && !is_namesake(film, submission));
+         (had_sidecar(film) && !has_stand_in_name(film) && !is_namesake(film, submission));
 }
 
 // Whether the film has terms that no sidecar would give a second title of its master.
@@ -248,6 +251,12 @@ Film new_film(const Submission& submission, std::span<const Film> films) {
         "it has no sidecar, though other films have licence windows: wait for its sidecar, or "
         "give --no-sidecar if none will come");
   }
+  for (const Film& other : films) {
+    if (submission.named_by == NamedBy::kDelivery &&
+        other.delivered_as.contains(submission.id_in_doubt())) {
+      ask_which(other, "may have had this sidecar, with another master");
+    }
+  }
   const std::optional<std::string> name = free_name(submission, films);
   if (!name) {
     throw Error("another film is called \"{}\": give this one a --name", submission.names[0]);
@@ -324,6 +333,30 @@ bool may_have_come_early(const Film& film, const Submission& submission) {
   return was_taken_for_another && submission.guide.is_sidecar_seen_by(film) &&
          !submission.guide.sidecar()->name.empty() &&
          (!is_called_so(film.name.value) || !film.own_labels.value.empty());
+}
+
+// Only their folder ties this sidecar to a film that no sidecar has named. It may be the film's
+// own, which came late, or the next film's, which came early.
+bool may_be_the_next_films(const Film& film, const Submission& submission) {
+  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
+  const bool is_untitled = has_stand_in_name(film) || (is_provisional(film) && !had_sidecar(film));
+  return submission.named_by == NamedBy::kDelivery && is_untitled && sidecar &&
+         !sidecar->name.empty() && !has_checksum(submission) && !is_namesake(film, submission) &&
+         !answers_to(film, submission.id);
+}
+
+// Once --id has said that a doubted sidecar is this film's, it takes the film over as any other
+// does.
+Submission as_confirmed_for(const Film& film, const Submission& submission) {
+  const std::optional<Metadata>& sidecar = submission.guide.sidecar();
+  if (!sidecar || submission.named_by != NamedBy::kIdOption || !film.has_id(submission.id)) {
+    return submission;
+  }
+  Submission own = submission;
+  own.id = submission.own_id;
+  own.origin = sidecar->id.empty() ? IdOrigin::kName : IdOrigin::kGiven;
+  own.named_by = NamedBy::kDelivery;
+  return film.delivered_as.contains(own.id_in_doubt()) ? own : submission;
 }
 
 Action judge_master(const Submission& submission, const Film& film) {
@@ -441,6 +474,15 @@ Action decide(const Submission& submission, std::span<const Film> films) {
     add_alias(submission, films, next);
     return action;
   }
+  if (film != nullptr && may_be_the_next_films(*film, submission)) {
+    apply_restrictions(submission.guide, submission.protect, next, action.notes);
+    next.delivered_as.insert(submission.id_in_doubt());
+    action.notes.push_back(fmt::format(
+        R"(its sidecar, for "{}", may be the next film's, so only its window and protection count: )"
+        R"(give --id "{}" once if it is this film's)",
+        submission.names[0], next.identity.value.id));
+    return action;
+  }
   // To apply it might undo the operator, and to pass over it might leave an ended licence open.
   if (submission.named_by != NamedBy::kIdOption &&
       submission.guide.may_narrow_description_of(next)) {
@@ -450,7 +492,7 @@ Action decide(const Submission& submission, std::span<const Film> films) {
         next.name.value, next.identity.value.id);
   }
   if (film != nullptr) {
-    take_over(submission, films, next);
+    take_over(as_confirmed_for(next, submission), films, next);
     add_alias(submission, films, next);
   }
   const bool has_new_master =

@@ -21,6 +21,8 @@ struct Submission {
   const std::string& claim() const {
     return origin == store::IdOrigin::kGiven ? id : unshared_name();
   }
+  // What a film is delivered as while this sidecar may or may not be its own. No id has a tab.
+  std::string id_in_doubt() const { return "perhaps\t" + id; }
 
   std::string id;
   store::IdOrigin origin = store::IdOrigin::kFileName;

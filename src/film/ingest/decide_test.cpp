@@ -83,7 +83,15 @@ TEST_F(Decide, AnEarlyFirstSidecarGivesItsMovieNothingThatWasSetByHandForAnother
   const Metadata brazil{.id = "house/2", .name = "Brazil"};
   for (const Options& by_hand : {Options{.name = "Bambi"}, Options{.labels = {"kids"}}}) {
     state = {};
-    ingest({"movie", 1}, by_hand);
+    const store::Film first = ingest({"movie", 1}, by_hand).film;
+    const store::CatalogState alone = state;
+    ingest({"movie", 1, brazil}, {.replace = true});
+    EXPECT_THAT(refusal({"movie", 2, brazil}, {.replace = true}), HasSubstr("may have had"));
+    EXPECT_EQ(ingest({"movie", 2, brazil}, {.replace = true, .id = "house/2"}).kind, kAdd);
+    EXPECT_EQ(state.films.at(first.key).title(), first.title());
+
+    state = alone;
+    ingest({"movie", 1, brazil}, {.id = first.identity.value.id});  // confirmed by mistake
     ingest({"movie", 1, brazil}, {.replace = true});
     EXPECT_THAT(refusal({"movie", 2, brazil}, {.replace = true}), HasSubstr("has not changed"));
     EXPECT_EQ(ingest({"movie", 2, brazil}, {.replace = true, .id = "house/2"}).kind, kReplace);
@@ -197,8 +205,10 @@ TEST_F(Decide, ALaterRevisionMayGoBackToEarlierTerms) {
 }
 
 TEST_F(Decide, AnAliasKeepsRightsButLetsNoMasterIn) {
+  Metadata brazil = package("p/1", "Brazil");
+  brazil.movie_md5 = "0123";
   ingest({"movie", 1});
-  const Title title = ingest({"movie", 1, package("p/1", "Brazil")}).film.title();
+  const Title title = ingest({"movie", 1, brazil}).film.title();
   EXPECT_EQ(title.film_id, "p/1");
   EXPECT_EQ(title.name, "Brazil");
   EXPECT_THAT(title.aliases, ElementsAre("movie"));

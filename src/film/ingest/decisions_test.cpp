@@ -248,6 +248,48 @@ TEST_F(Decisions, AFirstSidecarThatRetitlesAFilmGivesItNoLabelUnlessItIsConfirme
   EXPECT_EQ(title.film_id, "p/2");
 }
 
+TEST_F(Decisions, AFilmThatIsNamedAfterItsFileTakesNoOtherTitleOrIdUnlessItIsConfirmed) {
+  for (const std::string id : {"p/2", ""}) {
+    state = {};
+    const Metadata bunny =
+        closing_in(2020, {.id = id, .name = "Bunny", .about = {.summary = "Hop"}});
+    Title expected = ingest({"movie", 1}).film.title();
+    expected.window = bunny.window.in("UTC");
+    const Action doubted = ingest({"movie", 1, bunny});
+    EXPECT_EQ(doubted.film.title(), expected);
+    EXPECT_THAT(doubted.notes, Contains(HasSubstr("--id \"movie\"")));
+    EXPECT_EQ(ingest({"movie", 1, bunny}).film, doubted.film);
+
+    const store::CatalogState in_doubt = state;
+    EXPECT_THROW(ingest({"movie", 2, bunny}, {.replace = true}), Error);
+    EXPECT_EQ(ingest({"movie", 2, bunny}, {.name = "Bunny"}).kind, Action::Kind::kAdd);
+    EXPECT_EQ(ingest({"movie", 2, bunny}).kind, Action::Kind::kKeep);
+    EXPECT_EQ(state.films.at(doubted.film.key), doubted.film);
+
+    state = in_doubt;
+    ingest({"movie", 1, bunny}, {.id = "movie"});
+    const Title title = ingest({"movie", 1, bunny}).film.title();
+    EXPECT_EQ(title.name, "Bunny");
+    EXPECT_EQ(title.about.summary, "Hop");
+  }
+}
+
+// This is also how an operator gives a film its id.
+TEST_F(Decisions, ExpectedToFailAnEarlySidecarWithNoTitleGivesTheLastFilmNoId) {
+  ingest({"movie", 1});
+  const bool has_its_id = ingest({"movie", 1, Metadata{.id = "p/2"}}).film.has_id("p/2");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_its_id), "has_its_id");
+}
+
+TEST_F(Decisions, ExpectedToFailOnlyTheOperatorAddsALabelThatAnUnnotedSidecarMayHaveHad) {
+  const Metadata last{.name = "Dune", .about = {.summary = "Sand"}, .labels = {"adult"}};
+  redelivered_before_the_upgrade(last);
+  ingest({"movie", 2, last});
+  const Metadata copy = written_now({.name = "Dune", .labels = {"adult", "kids"}});
+  const std::vector<std::string> labels = ingest({"movie", 2, copy}).film.labels();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(labels, ElementsAre("adult")), "kids");
+}
+
 TEST_F(Decisions, OnlyTheOperatorWidensAWindowThatAnUnnotedSidecarMayHaveHad) {
   const FilmKey key = ingest({"a", 1, closing_in(2090)}).film.key;
   const LicenceWindow ended = ingest({"a", 1, closing_in(2020)}).film.window.value;

@@ -118,6 +118,11 @@ bool GuideEntry::is_older_revision_for(const store::Film& film) const {
   return !checksums_.revision.empty() && checksums_.revision < film.delivered.value.revision;
 }
 
+bool GuideEntry::is_later_revision_for(const store::Film& film) const {
+  const store::Revision& last = film.delivered.value.revision;
+  return !last.empty() && checksums_.revision > last;
+}
+
 bool GuideEntry::is_outdated_for(const store::Film& film) const {
   return is_older_revision_for(film) ||
          (predates(film.delivered.value) && standing_with(film) == Standing::kSuperseded);
@@ -169,6 +174,14 @@ std::vector<std::string> GuideEntry::deliver(store::Film& film) const {
   return notes;
 }
 
+std::vector<std::string> GuideEntry::deliver_in_doubt(store::Film& film) const {
+  const bool is_new = film.seen.insert(checksum_of({"in doubt"}, checksums_.window)).second;
+  if (is_new && is_within(window_, film.window.value)) film.window.set(window_);
+  std::vector<std::string> notes;
+  if (!label_option_.empty()) deliver_label_option(film, notes);
+  return notes;
+}
+
 GuideEntry::Standing GuideEntry::standing_with(const store::Film& film) const {
   const store::Delivered& last = film.delivered.value;
   if (is_older_revision_for(film)) return Standing::kOlderRevision;
@@ -177,8 +190,8 @@ GuideEntry::Standing GuideEntry::standing_with(const store::Film& film) const {
   }
   if (was_described(film, checksums_.sidecar)) return Standing::kDescribed;
   if (predates(last) && last.sidecar == 0) return Standing::kNeverNoted;
-  const bool is_new = (!last.revision.empty() && checksums_.revision > last.revision) ||
-                      !(film.seen.contains(checksums_.sidecar) || predates(last));
+  const bool is_new =
+      is_later_revision_for(film) || !(film.seen.contains(checksums_.sidecar) || predates(last));
   return is_new && (may_widen_window_of(film) || is_within(window_, film.window.value))
              ? Standing::kNew
              : Standing::kSuperseded;
@@ -190,8 +203,7 @@ bool GuideEntry::may_widen_window_of(const store::Film& film) const {
   const store::Delivered& last = film.delivered.value;
   if (last.record == Record::kIncomplete) return false;
   if (film.window.value == store::Film::kClosedUntilDescribed) return false;
-  return !last.had_unnoted_sidecars || !changes_window_of(film) ||
-         (!last.revision.empty() && checksums_.revision > last.revision);
+  return !last.had_unnoted_sidecars || !changes_window_of(film) || is_later_revision_for(film);
 }
 
 // A window that the operator has applied, and has narrowed since, is no news.

@@ -15,6 +15,8 @@ class GuideEntry {
   // As ingest does. Whatever the film has seen before does nothing, and a new sidecar changes only
   // the parts in which it differs from the last. Returns a note for each thing that is left out.
   std::vector<std::string> deliver(store::Film& film) const;
+  // The same, but the sidecar only narrows the window, once, and stays news for deliver().
+  std::vector<std::string> deliver_in_doubt(store::Film& film) const;
   // As `kvod titles describe` does: it is the operator's own word, and sets every part.
   void describe(store::Film& film) const;
 
@@ -47,6 +49,7 @@ class GuideEntry {
 
   Standing standing_with(const store::Film& film) const;
   bool may_widen_window_of(const store::Film& film) const;
+  bool is_later_revision_for(const store::Film& film) const;
   bool changes_window_of(const store::Film& film) const;
   void note_description(store::Film& film) const;
   void deliver_sidecar(store::Film& film, std::vector<std::string>& notes) const;

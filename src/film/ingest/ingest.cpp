@@ -86,7 +86,7 @@ class Job {
  private:
   std::vector<std::string> names_and_id() const {
     std::vector<std::string> all = submission_.names;
-    all.push_back(submission_.id);
+    all.insert(all.end(), {submission_.id, submission_.id_in_doubt()});
     return all;
   }
 

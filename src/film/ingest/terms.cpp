@@ -140,6 +140,12 @@ std::vector<std::string> apply_terms(const GuideEntry& guide, const ProtectionOr
   return notes;
 }
 
+void apply_restrictions(const GuideEntry& guide, const ProtectionOrder& order, store::Film& film,
+                        std::vector<std::string>& notes) {
+  answer_calls_for_protection(guide, order, Occasion::kKnownMaster, film, notes);
+  std::ranges::move(guide.deliver_in_doubt(film), std::back_inserter(notes));
+}
+
 // The operator's word also answers a package that an earlier release took without noting its call.
 void set_protection(store::Film& film, const std::optional<Protection>& protection) {
   film.protection.set(protection);

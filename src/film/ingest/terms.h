@@ -29,6 +29,10 @@ enum class Occasion : std::uint8_t {
 std::vector<std::string> apply_terms(const GuideEntry& guide, const ProtectionOrder& order,
                                      Occasion occasion, store::Film& film);
 
+// For a sidecar that may be another film's: gives this one only a narrower window and protection.
+void apply_restrictions(const GuideEntry& guide, const ProtectionOrder& order, store::Film& film,
+                        std::vector<std::string>& notes);
+
 // Throws Error if the package asks for more than encryption, and no option says what to do.
 void require_no_output_protection(const GuideEntry& guide, const ProtectionOrder& order);
 
