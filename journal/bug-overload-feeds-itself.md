@@ -50,6 +50,8 @@ Servers with little to spare fill up again as shed streams come back, since each
 
 The violations of `silence` that we traced were of a viewer who was admitted as the servers slowed. An opening names no gap, so the box said nothing until it was interrupted, 10 s later.
 
+[The next page](bug-slow-spell-keeps-a-cluster-down.md) traces and treats the two cases that are not cured here, and the opening.
+
 ## Cost
 
 Nodes with crowds, and strained servers, admit fewer viewers. A storm's controls wait longer. A node that stays too slow stops its newest viewers.

@@ -128,6 +128,21 @@ TEST_F(LateCluster, AStarvedBoxLeavesABusyNodeForIdlePeers) {
   for (const Home& home : homes) EXPECT_EQ(home.moves(), 1);
 }
 
+TEST_F(LateCluster, AnOpeningThatABusyNodeSendsNoFilmSaysSoWithinFiveSeconds) {
+  seat_crowd();
+  Home& home = watch(options(nodes.size() - 1), 500);
+  home.line_loss = [](Address, ByteView datagram) { return is_film(datagram); };
+  while (home.nodes.empty()) run(10ms);
+  strain(nodes.size(), 4500ms);
+  EXPECT_EQ(home.interruptions, 0);
+  strain(nodes.size(), 500ms);
+  EXPECT_EQ(home.interruptions, 1);
+  home.line_loss = {};
+  run(5s);
+  ASSERT_TRUE(home.unharmed());
+  EXPECT_EQ(home.frames.front().second, 500);
+}
+
 TEST_F(LateCluster, NobodyMovesAmongBusyNodesUnlessOneDies) {
   for (const std::size_t home : {0, 1, 2}) seat(home, 34);
   strain(3, 2s);

@@ -267,6 +267,7 @@ void Playback::advance(Time now) {
                : refusal_.value_or(Failure{Refusal::kNoAnswer, "the cluster does not answer"}));
   }
   if (roaming_ && options_.borrows) borrow_ahead();
+  if (admitted() && roaming_->current().busy()) playout_.note_busy_node();
   if (admitted()) follow_playout(now);
   if (admitted()) mind_line(now);
   if (admitted()) mind_blank(now);

@@ -26,6 +26,8 @@ constexpr Duration kLongStall = 450ms;
 constexpr Duration kScanSilence = 1500ms;
 constexpr Duration kScanLag = 1s;  // the most that a scan may trail its speed
 constexpr Duration kInterruption = 10s;
+// A first picture is promised within 5 s, and until it comes no clock runs that would name a gap.
+constexpr Duration kLongestOpening = 4900ms;
 
 // An owner that is later than this was frozen, and what fell due meanwhile was never on a screen.
 constexpr Duration kFrozen = 2s;
@@ -309,7 +311,9 @@ bool Playout::awaits_film() const {
 
 Time Playout::interrupts_at() const {
   const std::optional<Time> since = awaits_film() ? expected_since_ : gap_since_;
-  return since ? *since + kInterruption : kNever;
+  if (!since) return kNever;
+  return *since +
+         (phase_ == Phase::kWaiting && opens_at_busy_node_ ? kLongestOpening : kInterruption);
 }
 
 Time Playout::deadline() const {

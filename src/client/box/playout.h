@@ -41,6 +41,8 @@ class Playout {
   void move_to(Time now, FrameIndex frame);
   // The viewer is admitted, so a first frame that does not come is an interruption like any other.
   void expect_picture(Time now) { expected_since_ = now; }
+  // A box leaves a node that has failed, but a busy one may keep an opening waiting for long.
+  void note_busy_node() { opens_at_busy_node_ |= phase_ == Phase::kWaiting; }
   // Whether enough is held for the command to take effect: its first block, and the next either
   // whole or forecast to be so in time. A feed that is slow or overtaken needs a cushion too.
   bool ready(Time now, const Command& command, const Reception& reception, Feed feed = {}) const;
@@ -125,6 +127,7 @@ class Playout {
   std::optional<Time> stall_until_;
   std::optional<Time> gap_since_;
   std::optional<Time> expected_since_;
+  bool opens_at_busy_node_ = false;
   Time last_gap_at_ = Time::min();
   FrameIndex spell_from_ = 0;  // where the present run of gaps began
   FrameIndex unnamed_ = 0;     // frames before the next that were lost, and are yet to be named

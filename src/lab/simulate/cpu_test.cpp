@@ -43,9 +43,9 @@ class FiniteCpus : public testing::Test {
                     [this](Seconds, const Progress& progress) { after_.push_back(progress); });
   }
 
-  void expect_all_to_play_from(std::size_t second) const {
+  void expect_all_to_play_from(std::size_t second, int viewers = kViewers) const {
     EXPECT_EQ(after_.back().gap_frames, after_[second].gap_frames);
-    const auto due = static_cast<double>((after_.size() - 1 - second) * 25 * kViewers);
+    const auto due = static_cast<double>((after_.size() - 1 - second) * 25 * viewers);
     EXPECT_NEAR(after_.back().frames - after_[second].frames, due, due / 100);
   }
 
@@ -102,6 +102,7 @@ TEST_F(FiniteCpus, ASlowServerRefusesWhatItCouldNotSend) {
   EXPECT_EQ(after_.back().gap_frames, 0);
 }
 
+// These have too few streams to take themselves for short of time.
 TEST_F(FiniteCpus, ExpectedToFailNearlyFullServersRecoverSoonAfterASlowSpell) {
   for (const char* server : {"server:0", "server:1", "server:2"}) {
     faults_ +=
@@ -112,6 +113,19 @@ TEST_F(FiniteCpus, ExpectedToFailNearlyFullServersRecoverSoonAfterASlowSpell) {
   ASSERT_EQ(after_[25].gap_frames, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after_.back().gap_frames, after_[30 + 15].gap_frames),
                           "gap_frames");
+}
+
+// Each server has a crowd of streams, and about a tenth of its time to spare.
+TEST_F(FiniteCpus, NearlyFullServersGetTheirViewersBackSoonAfterASlowSpell) {
+  for (const char* server : {"server:0", "server:1", "server:2"}) {
+    faults_ +=
+        fmt::format("{{ at_s = 20, target = '{}', kind = 'slow-cpu', speed = 0.09 }},", server);
+    strike(server, "kind = 'slow-cpu', speed = 0.015, for_s = 5");
+  }
+  run({"cluster.access_nodes=1", "cluster.cpu_speed=0.2", "cluster.access_streams=1400",
+       "cluster.synch_buffer_s=4000", "audience.0.viewers=450"});
+  ASSERT_EQ(after_[25].gap_frames, 0);
+  expect_all_to_play_from(30 + 15, 450);
 }
 
 class OneSlowNode : public FiniteCpus, public testing::WithParamInterface<double> {};

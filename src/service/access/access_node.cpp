@@ -51,7 +51,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         buffer_(config.synch_buffer, supply_, counters_),
         health_(directory, links_, counters_,
                 std::bind_front(&sharing::AccessPolicy::set_trust, &policy_)),
-        fetcher_(directory, plant_of(config), buffer_, links_, health_, cpu_, counters_,
+        fetcher_(directory, plant_of(config), buffer_, links_, health_, counters_,
                  std::bind_front(&State::fetched, this)),
         supply_(directory, policy_, sender_, buffer_, flash_, fetcher_, counters_),
         boxes_(config, store, clock_, network, counters_),
@@ -276,7 +276,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     govern(now, lag);
     upstream_.review_beacons(now);
     if (!boxes_.knows_date(now)) upstream_.ask_date(now);
-    health_.review(now, cpu_.is_late() || governor_.is_catching_up());
+    health_.review(now, governor_.excuses_servers());
+    fetcher_.set_late(governor_.rations_asks());
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);
       fetcher_.introduce(server, address);

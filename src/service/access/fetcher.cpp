@@ -15,7 +15,7 @@ constexpr std::size_t kMaxMissing = 16'384;
 // A node that falls behind loses packets, and asking for them all would bury it. So over a second
 // it asks for no more than a share of the film that it has managed to take in, and a floor.
 constexpr double kAskShare = 0.25;
-constexpr double kAskShareWhenLate = 0.05;  // much of what seems missing is only waiting to be read
+constexpr double kAskShareWhenLate = 0.05;
 constexpr Seconds kAskFloor = 40;
 // One packet may save a whole block, so asks for blocks leave some of that allowance to them.
 constexpr double kBlocksPart = 0.9;
@@ -62,14 +62,13 @@ wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList
 }  // namespace
 
 Fetcher::Fetcher(const Directory& directory, const transport::Hop& plant, SynchBuffer& buffer,
-                 transport::Links& links, ServerHealth& health, const transport::CpuMeter& cpu,
-                 transport::Counters& counters, Arrived arrived)
+                 transport::Links& links, ServerHealth& health, transport::Counters& counters,
+                 Arrived arrived)
     : directory_(directory),
       stream_bytes_(plant.stream_bytes()),
       buffer_(buffer),
       links_(links),
       health_(health),
-      cpu_(cpu),
       counters_(counters),
       arrived_(std::move(arrived)),
       reassembler_(limits_for(plant), *this),
@@ -195,7 +194,7 @@ void Fetcher::note_withheld(ServerId server, const wire::BlockName& name) {
 // With no `packets`, for the whole block.
 bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets, bool doubtful) {
   const Seconds allowance =
-      kAskFloor + (cpu_.is_late() ? kAskShareWhenLate : kAskShare) * taken_in_.sum(now);
+      kAskFloor + (late_ ? kAskShareWhenLate : kAskShare) * taken_in_.sum(now);
   const auto in_a_few =
       static_cast<std::size_t>(kFewPacketsOfFilm * stream_bytes_ / wire::kMaxPayload);
   const std::size_t few = std::clamp<std::size_t>(in_a_few, 1, kFewPackets);

@@ -8,7 +8,6 @@
 
 #include "base/core/directory.h"
 #include "protocol/transport/link/links.h"
-#include "protocol/transport/measure/cpu_meter.h"
 #include "protocol/transport/meters.h"
 #include "protocol/transport/reassembly.h"
 #include "protocol/transport/send/hop.h"
@@ -24,8 +23,8 @@ class Fetcher final : transport::Reassembler::Owner {
   using Arrived = std::function<void(Time, const wire::BlockName&)>;
 
   Fetcher(const Directory& directory, const transport::Hop& plant, SynchBuffer& buffer,
-          transport::Links& links, ServerHealth& health, const transport::CpuMeter& cpu,
-          transport::Counters& counters, Arrived arrived);
+          transport::Links& links, ServerHealth& health, transport::Counters& counters,
+          Arrived arrived);
 
   // Film is taken only from servers that have been introduced.
   void introduce(ServerId server, Address address) { servers_[address] = server; }
@@ -39,6 +38,8 @@ class Fetcher final : transport::Reassembler::Owner {
   // Their blocks are then opened as they come, until many in a row have been sound.
   void suspect_holders_of(TitleId title) { health_.suspect_holders_of(title); }
 
+  // The node or its servers are, so much of what seems missing is only waiting in a queue.
+  void set_late(bool late) { late_ = late; }
   void advance(Time now);
   Time deadline() const {
     return std::min(agenda_.next(), std::max(reassembler_.deadline(), datagrams_.open_at()));
@@ -69,7 +70,7 @@ class Fetcher final : transport::Reassembler::Owner {
   SynchBuffer& buffer_;
   transport::Links& links_;
   ServerHealth& health_;
-  const transport::CpuMeter& cpu_;
+  bool late_ = false;
   transport::Counters& counters_;
   Arrived arrived_;
   transport::Reassembler reassembler_;

@@ -99,7 +99,9 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
                          .limited = cpu_.is_limited(),
                          .strained = processors_.is_strained(),
                          .spent = processors_.is_spent(),
-                         .misses_pictures = sender_.misses_pictures(now)});
+                         .misses_pictures = sender_.arrears().misses_pictures(now),
+                         .loses_ground = sender_.arrears().grow(now),
+                         .sends_on_time = sender_.arrears().are_slight(now)});
   if (governor_.sheds_streams(now)) {
     cpu_.shed(lasting_of(policy_.figures(now)), capacity::Governor::length_of_beat(lag));
   }

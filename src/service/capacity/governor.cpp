@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 constexpr Duration kHiccup = 1s;
 // After so long a hold-up, boxes have begun to ask whether the node is alive.
 constexpr Duration kNoticed = 100ms;
+// A hold-up of this length leaves most of a lead.
+constexpr Duration kHarmless = 400ms;
 // With a third of its time to spare, a node takes so many times a pause to send what fell due in
 // it.
 constexpr int kCatchUpInPauses = 2;
@@ -53,6 +55,8 @@ void Governor::stood_still(Time now, Duration pause) {
   catches_up_until_ = now + kCatchUpInPauses * pause;
 }
 
+bool Governor::is_held_up() const { return signs_.crowd && signs_.held_up >= kNoticed; }
+
 bool Governor::delays_film(Time now) const {
   return is_short_of_time() && (signs_.limited || signs_.misses_pictures ||
                                 signs_.held_up >= kNoticed || now < catches_up_until_);
@@ -61,15 +65,19 @@ bool Governor::delays_film(Time now) const {
 // The boxes' leads cover a hiccup, if all share it. After a standstill they wait for all their
 // film.
 bool Governor::rations_film(Time now) const {
-  return (pace_ == Pace::kOverloaded || signs_.misses_pictures) && signs_.limited &&
+  return ((pace_ == Pace::kOverloaded) || signs_.misses_pictures) && signs_.limited &&
          now >= catches_up_until_;
 }
 
 bool Governor::sheds_streams(Time now) const {
-  return signs_.misses_pictures && signs_.crowd && (signs_.late || signs_.held_up >= kNoticed) &&
-         now >= catches_up_until_;
+  return signs_.loses_ground && signs_.misses_pictures && signs_.crowd &&
+         (signs_.late || is_held_up()) && now >= catches_up_until_;
 }
 
-bool Governor::takes_streams_back() const { return !signs_.late && signs_.held_up < kBeat; }
+// Servers that are nearly full are never quite punctual, so their film is the judge.
+bool Governor::takes_streams_back() const {
+  return !signs_.late &&
+         (signs_.held_up < kBeat || (signs_.sends_on_time && signs_.held_up < kHarmless));
+}
 
 }  // namespace kvod::capacity

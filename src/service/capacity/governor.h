@@ -27,6 +27,8 @@ class Governor {
     bool strained = false;  // its busiest thread has next to no time to spare
     bool spent = false;     // and its own viewers may be the cause
     bool misses_pictures = false;  // much of its film has yet to go when it should be shown
+    bool loses_ground = false;     // more film falls due than it sends
+    bool sends_on_time = false;    // nearly all of its film
   };
 
   // How the node stands beside the rest of the cluster.
@@ -47,7 +49,10 @@ class Governor {
   bool is_short_of_time() const { return pace_ != Pace::kPunctual; }
   // Film that a box lacks is likely on its way, so the box keeps its ride if it asks again.
   bool delays_film(Time now) const;
-  bool is_catching_up() const { return pace_ == Pace::kCatchingUp; }
+  // Film that seems lost on its way here is likely in a queue, so no server is blamed for it.
+  bool excuses_servers() const { return rations_asks() || pace_ == Pace::kCatchingUp; }
+  // To ask for all that seems lost would make the node or its servers later still.
+  bool rations_asks() const { return signs_.late || is_held_up(); }
   bool is_busy() const { return pace_ >= Pace::kBusy; }
   bool peers_are_short_too() const { return is_short_of_time() && !neighbors_.peers_have_time; }
 
@@ -74,6 +79,7 @@ class Governor {
   };
 
   Pace judge(Time now) const;
+  bool is_held_up() const;
 
   Pace pace_ = Pace::kPunctual;
   Signs signs_;

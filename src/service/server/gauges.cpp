@@ -40,13 +40,17 @@ void Gauges::note_strain(Time now, double strain) {
 void Gauges::govern(Time now, Duration lag) {
   const Rate lasting = policy_.load().lasting;
   const bool crowd = streams_in(lasting) >= transport::CpuMeter::kCrowd;
-  if (crowd && lag >= to_duration(sharing::kLead)) governor_.stood_still(now, lag);
+  // A long turn of a server that is overloaded already is no standstill, and nobody has waited.
+  if (crowd && lag >= to_duration(sharing::kLead) && !governor_.rations_film(now)) {
+    governor_.stood_still(now, lag);
+  }
   governor_.review(now, {.lag = lag,
                          .crowd = crowd,
                          .late = cpu_.is_late(),
                          .limited = cpu_.is_limited(),
                          .strained = processors_.is_strained(),
-                         .spent = crowd && processors_.is_spent()});
+                         .spent = crowd && processors_.is_spent(),
+                         .misses_pictures = sender_.arrears().misses_pictures(now)});
   // If another server fails, this one takes its part of that one's streams.
   const auto servers = static_cast<double>(directory_.servers.size());
   const Rate after_a_failure = servers > 1 ? lasting * servers / (servers - 1) : lasting;
@@ -63,8 +67,16 @@ void Gauges::advance(Time now, Duration lag, const transport::Links& links) {
   if (cpu_.is_late()) {
     const sharing::Load load = policy_.load();
     // Servers do not hear each other. If the access nodes are late too, so are the other servers.
-    cpu_.lower({load.capacity, policy_.unbooked(), streams_in(load.reserved),
-                directory_.servers.size() > 1 && !links.most_peers_are_late()});
+    const bool peers_have_time = directory_.servers.size() > 1 && !links.most_peers_are_late() &&
+                                 !links.most_peers_find_others_late();
+    // Viewers who were shed must be able to come back, though every server is a little late.
+    const bool may_grow = !peers_have_time && load.lasting < processors_.capacity() &&
+                          sender_.arrears().are_slight(now);
+    cpu_.lower({.streams = load.capacity,
+                .free = policy_.unbooked(),
+                .crowd = streams_in(load.reserved),
+                .peers_have_time = peers_have_time,
+                .may_grow = may_grow});
   }
   govern(now, lag);
   sender_.follow(orders);

@@ -69,14 +69,18 @@ void ReadAhead::exercise(Time now) {
   if (!entries_.contains(latest_)) touch(now, latest_);
 }
 
-void ReadAhead::drop_stale(Time now) {
-  absl::erase_if(entries_, [this, now](auto& named) {
+void ReadAhead::drop_stale(Time now, Duration lateness) {
+  absl::erase_if(entries_, [&](auto& named) {
     Entry& entry = named.second;
     read_if_stored(now, named.first, entry);
     const bool expected =
         entry.state == Entry::State::kAwaited || (entry.block && entry.expected > 0);
+    // A late sender holds a block for long, and the time for its repair begins only after that.
+    const bool is_lent = lateness > Duration{} && entry.block.use_count() > 1;
+    if (is_lent && now <= entry.touched + kKeepExpected) entry.lent = now;
+    const Time for_repair = std::max(entry.touched, entry.lent) + keep_for_repair_ + lateness;
     return entry.state != Entry::State::kReading &&
-           now > entry.touched + (expected ? kKeepExpected : keep_for_repair_);
+           now > (expected ? entry.touched + kKeepExpected : for_repair);
   });
 }
 

@@ -29,7 +29,8 @@ class ReadAhead final : public transport::BlockSource {
   void expect(Time now, const wire::BlockName& name) override;
 
   // Also reads the blocks that have been recorded since they were asked for.
-  void drop_stale(Time now);
+  // A server that runs late reads its asks as much later.
+  void drop_stale(Time now, Duration lateness = {});
   // Keeps an idle disk reading, so that it can show that it is well again.
   void exercise(Time now);
 
@@ -44,6 +45,7 @@ class ReadAhead final : public transport::BlockSource {
     State state = State::kAwaited;
     int expected = 0;  // by streams that have not taken it yet
     Time touched;
+    Time lent{};  // when it was last seen to be on its way out
   };
 
   Entry* touch(Time now, const wire::BlockName& name);

@@ -54,6 +54,25 @@ TEST_F(ReadAheadTest, KeepsABlockUntilEachStreamThatExpectsItHasTakenIt) {
   EXPECT_FALSE(blocks.find(now, kName));
 }
 
+TEST_F(ReadAheadTest, KeepsABlockForRepairFromWhenALateServerHasSentIt) {
+  blocks.find(now, kName);
+  finish_read();
+  wire::BlockRef on_its_way = blocks.find(now, kName);
+  blocks.drop_stale(now += 1s, 10ms);
+  on_its_way.reset();
+  blocks.drop_stale(now += 100ms);
+  EXPECT_TRUE(blocks.find(now, kName));
+}
+
+TEST_F(ReadAheadTest, KeepsABlockForAsksThatALateServerHasYetToRead) {
+  blocks.find(now, kName);
+  finish_read();
+  blocks.drop_stale(now += 500ms, 400ms);
+  EXPECT_TRUE(blocks.find(now, kName));
+  blocks.drop_stale(now += 500ms);
+  EXPECT_FALSE(blocks.find(now, kName));
+}
+
 TEST_F(ReadAheadTest, ReadsABlockOnceItHasBeenRecordedAndDoesNotBlameTheDisk) {
   recorded = false;
   blocks.expect(now, kName);

@@ -210,7 +210,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   void beat(Time now) {
     gauges_.advance(now, now - std::exchange(beat_at_, now + kBeat), links_);
     links_.review(now, directory_);
-    blocks_.drop_stale(now);
+    blocks_.drop_stale(now, links_.lateness());
     if (disk_.is_limited()) blocks_.exercise(now);
     if (now >= review_at_) review_losses(now);
     if (beacon_) network_.send(*beacon_, wire::framed(wire::Kind::kBeacon, wire::Beacon()));

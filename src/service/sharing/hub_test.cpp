@@ -100,6 +100,31 @@ TEST_F(Hub, ALateNodeBeginsOneStartAtATime) {
   EXPECT_EQ(policy.figures(region.now).waiting_controls, 0);
 }
 
+TEST_F(Hub, ALateNodeThatIsFullGivesAStalledCrowdAStreamThatItsBoxesCanHold) {
+  for (int viewer = 101; viewer <= 110; ++viewer) region.press(0, viewer, Mode::kPlay, 700, 4);
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(admits(0));
+  AccessLimits limits = limits_of(0, 1);
+  limits.impairment = from_streams(45);
+  limits.streams -= limits.impairment;
+  limits.short_of_time = true;
+  AccessPolicy& policy = region.nodes[0].policy;
+  policy.set_limits(region.now, limits);
+  region.run(2s);
+  const auto fellows = [&] { return policy.view(ViewerId(101), region.now)->fellow_riders; };
+  ASSERT_EQ(fellows(), 9);
+
+  for (int viewer = 101; viewer <= 104; ++viewer) {
+    Phase& picture = *watcher(0, viewer).picture;
+    picture = picture - 1.8;
+    const Timeline& timeline = *policy.timeline_of(ViewerId(viewer));
+    policy.correct(region.now, ViewerId(viewer),
+                   timeline.frame_at(picture.position_at(region.now)));
+  }
+  region.run(4s);
+  EXPECT_EQ(fellows(), 3);
+  EXPECT_LE(policy.figures(region.now).reserved_streams, limits.streams);
+}
+
 TEST_F(Hub, ANodeThatStartsBesideADeadPeerKeepsNoRoomForIt) {
   region.nodes[0].policy.set_limits(region.now, limits_of(0, 2));
   for (int viewer = 1; viewer <= 45; ++viewer) {

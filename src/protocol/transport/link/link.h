@@ -72,6 +72,8 @@ class Link {
 
   void set_lateness(Duration own) { own_lateness_ = own; }
   Duration peer_lateness() const { return peer_lateness_; }
+  void set_others_late(bool late) { others_late_ = late; }
+  bool peer_finds_others_late() const { return peer_finds_others_late_; }
   bool peer_is_late() const { return peer_lateness_ > Duration::zero(); }
   // How much longer than usual anything from the peer may take. Zero between punctual ends.
   Duration patience() const;
@@ -131,6 +133,8 @@ class Link {
 
   Duration own_lateness_{};
   Duration peer_lateness_{};
+  bool others_late_ = false;
+  bool peer_finds_others_late_ = false;
   bool others_are_prompt_ = false;
 
   Duration round_trip_{};  // the shortest of late

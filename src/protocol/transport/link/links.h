@@ -71,6 +71,8 @@ class Links {
   bool most_peers_are_late() const { return lateness_of_most_peers() > Duration::zero(); }
   // More than half of the peers that are up have been held up for at least so long.
   Duration lateness_of_most_peers() const;
+  // Servers do not hear each other, so this is how one learns that it is not late alone.
+  bool most_peers_find_others_late() const;
   std::size_t count_up() const { return count_up_; }
   Address address_of(PeerId peer) const { return peers_.at(peer).address; }
   Seconds offset_of(PeerId peer) const;

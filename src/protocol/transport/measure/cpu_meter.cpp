@@ -55,7 +55,7 @@ void CpuMeter::lower(const Load& load) {
   if (load.crowd < kCrowd && !load.strains_it) return;
   const Rate kept = shed_from_ > Rate{} ? Rate{} : kKeptFree * static_cast<double>(load.crowd);
   const Rate surplus = load.free - kept;
-  capacity_ = load.streams - std::max(Rate{}, surplus);
+  capacity_ = load.streams - (load.may_grow ? surplus : std::max(Rate{}, surplus));
   if (load.peers_have_time && swamped_for_ > kShedFrom && swamped_for_ <= kShedUntil) {
     capacity_ *= kShed;
   }

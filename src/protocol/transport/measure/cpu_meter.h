@@ -17,6 +17,7 @@ class CpuMeter {
     std::size_t crowd = 0;  // its viewers, or a server's streams
     bool peers_have_time = false;
     bool strains_it = false;  // it is known to be this load that holds the node up
+    bool may_grow = false;    // what it keeps free is made good as it fills
   };
 
   // With fewer viewers or streams, it is not they that hold a node up.

@@ -22,9 +22,10 @@ Consignment::Consignment(Depot& depot, LaneIndex lane, const Course& course, Rid
   depot.consignments_[id_.serial] = this;
 }
 
-void Consignment::add(const BlockSet& blocks, std::optional<order::Grant> grant,
+void Consignment::add(Time now, const BlockSet& blocks, std::optional<order::Grant> grant,
                       std::size_t hearers) {
   due_.insert(blocks);
+  depot_.arrears.count_owed(now, blocks.size());
   depot_.lanes.post(id_.lane, order::Add{id_, blocks, course_.purpose, grant, hearers});
   depot_.timers_.fire_soon(*this);
 }
@@ -40,7 +41,10 @@ void Consignment::prefetch() const {
 }
 
 void Consignment::hear(Time now, const report::Gone& gone) {
-  if (gone.packets > 0) sent_last_ = gone.blocks.from;
+  if (gone.packets > 0) {
+    sent_last_ = gone.blocks.from;
+    depot_.arrears.count_sent(now);
+  }
   if (gone.packets > 0 && rider_ != nullptr) {
     rider_->receiver.losses.add_film(static_cast<double>(gone.packets));
     rider_->receiver.note_sent(course_);

@@ -16,7 +16,8 @@ class Consignment : public Timer {
   Consignment& operator=(const Consignment&) = delete;
   ~Consignment() { depot_.consignments_.erase(id_.serial); }
 
-  void add(const BlockSet& blocks, std::optional<order::Grant> grant, std::size_t hearers = 0);
+  void add(Time now, const BlockSet& blocks, std::optional<order::Grant> grant,
+           std::size_t hearers = 0);
   // Drops the blocks before this one.
   void skip_to(BlockIndex block);
   void skip_first() { skip_to(first() + 1); }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "protocol/transport/measure/arrears.h"
 #include "protocol/transport/send/block_source.h"
 #include "protocol/transport/send/lane_set.h"
 #include "protocol/transport/send/waiters.h"
@@ -30,6 +31,7 @@ class Depot {
   BlockSource& source;
   LaneSet& lanes;
   Counters& counters;
+  Arrears arrears;
 
  private:
   friend class Consignment;

@@ -58,12 +58,39 @@ TEST(Rationing, MendsBlocksButSendsNoneTwiceWhileFilmMissesItsPictures) {
   plant.absent = {4};
   watch(plant, 1, {1});
   plant.run(3s);
-  EXPECT_FALSE(plant.sender.misses_pictures(plant.now));
+  EXPECT_FALSE(plant.sender.arrears().misses_pictures(plant.now));
   EXPECT_TRUE(plant.ask(1, 3));
   plant.run(1500ms);
-  EXPECT_TRUE(plant.sender.misses_pictures(plant.now));
+  EXPECT_TRUE(plant.sender.arrears().misses_pictures(plant.now));
   EXPECT_FALSE(plant.ask(1, 3));
   EXPECT_TRUE(plant.ask(1, 3, {1}));
+}
+
+TEST(Rationing, DropsTheOverdueFilmOfARideThatHasEnded) {
+  Plant plant(10, 1);
+  plant.sender.ration(true);
+  plant.absent = {4};
+  watch(plant, 1, {1});
+  plant.run(3s);
+  plant.sender.close(plant.now, StreamId{1});
+  plant.run(6s);
+  EXPECT_EQ(plant.boxes[1].whole_at.rbegin()->first, 3);
+}
+
+TEST(Arrears, GrowOnlyWhileMoreFallsDueThanIsSent) {
+  Plant plant(6, 12);
+  for (ReceiverId box = 1; box <= 12; ++box, plant.run(40ms)) watch(plant, box, {box});
+  plant.run(6s);
+  Arrears& arrears = plant.sender.arrears();
+  EXPECT_TRUE(arrears.misses_pictures(plant.now));
+  EXPECT_TRUE(arrears.grow(plant.now));
+  for (ReceiverId box = 5; box <= 12; ++box) plant.sender.remove_receiver(plant.now, box);
+  plant.run(1s);
+  EXPECT_TRUE(arrears.misses_pictures(plant.now));
+  EXPECT_FALSE(arrears.grow(plant.now));
+  EXPECT_FALSE(arrears.are_slight(plant.now));
+  plant.run(10s);
+  EXPECT_TRUE(arrears.are_slight(plant.now));
 }
 
 }  // namespace

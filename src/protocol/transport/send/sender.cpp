@@ -146,7 +146,7 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
                     bool second_source) {
   // Whole blocks are then missing because they are late, and second copies would make them later.
   if (packets.empty() && name.track == Track::kPlay && shares_.is_rationed() &&
-      misses_pictures(now)) {
+      arrears().misses_pictures(now)) {
     return false;
   }
   Client& client = clients_.at(id);

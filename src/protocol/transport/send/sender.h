@@ -68,7 +68,7 @@ class Sender final : public sharing::Streams {
   // While there is too little processor time for all the film, it goes by its worth, and a server
   // drops what has missed its picture.
   void ration(bool rationed) { shares_.ration(rationed); }
-  bool misses_pictures(Time now) { return surroundings_.arrears.are_general(now); }
+  Arrears& arrears() { return depot_.arrears; }
   // An address that no stream will be given, if there is one left.
   std::optional<Address> reserve_group() { return surroundings_.groups.take(); }
 

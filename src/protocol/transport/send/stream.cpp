@@ -89,7 +89,7 @@ bool Stream::ride(Time now, Rider& rider, const BlockSet& blocks) {
     payee_ = &ride;
     lease = grant(ride.backlog, course_.due_at(head_), {});
   }
-  ride.backlog.add(due, lease);
+  ride.backlog.add(now, due, lease);
   return is_new;
 }
 
@@ -227,7 +227,7 @@ void Stream::release(Time now, BlockIndex block) {
   payee_ = payee;
   const Seconds wait =
       shared ? wait_of(now, group_->backlog) : wait_of(now, payee->backlog, payee->boarded_at);
-  around_.arrears.note(now, wait >= sharing::kLead);
+  around_.depot.arrears.note(now, wait / sharing::kLead);
   const BlockRange one{block, block + 1};
   const order::Grant lease =
       grant(shared ? group_->backlog : payee->backlog, course_.due_at(block + 1), kGrace);
@@ -237,11 +237,11 @@ void Stream::release(Time now, BlockIndex block) {
       ride.multicast = {ride.multicast.until == block ? ride.multicast.from : block, block + 1};
       ++hearers;
     } else if (ride.wanted.contains(block)) {
-      ride.backlog.add(one, &ride == payee ? std::optional(lease) : std::nullopt);
+      ride.backlog.add(now, one, &ride == payee ? std::optional(lease) : std::nullopt);
     }
   }
   if (!shared) return;
-  group_->backlog.add(one, lease, hearers);
+  group_->backlog.add(now, one, lease, hearers);
   if (group_->trains) choose_trains(now);
 }
 
@@ -285,8 +285,15 @@ bool Stream::is_rationed_at_server() const {
 
 void Stream::skip_stale_backlogs(Time now) {
   for (Ride& ride : rides()) {
-    if (wait_of(now, ride.backlog, ride.boarded_at) < kStaleAfter) continue;
-    skip_to_a_lead(now, ride.backlog, picture_of(ride));
+    const Seconds wait = wait_of(now, ride.backlog, ride.boarded_at);
+    if (ride.wanted.empty() && wait >= sharing::kLead &&
+        course_.shown_at(ride.backlog.first(), picture_of(ride)) <= now) {
+      // Its picture has come, and no film follows it that a box would stall for.
+      ++around_.depot.counters["backlogs_stale"];
+      ride.backlog.skip_to(head_);
+    } else if (wait >= kStaleAfter) {
+      skip_to_a_lead(now, ride.backlog, picture_of(ride));
+    }
   }
   if (!group_ || wait_of(now, group_->backlog) < kStaleAfter) return;
   std::vector<Phase> pictures;

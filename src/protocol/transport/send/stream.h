@@ -5,7 +5,6 @@
 #include <memory>
 #include <ranges>
 
-#include "protocol/transport/measure/arrears.h"
 #include "protocol/transport/send/group_pool.h"
 #include "protocol/transport/send/link_shares.h"
 #include "protocol/transport/send/rider.h"
@@ -31,7 +30,6 @@ class Stream : public Timer {
     GroupListener& listener;
     GroupPool groups;
     std::uint64_t groups_formed = 0;  // they go to the lanes in turn
-    Arrears arrears{};
   };
 
   struct Outcome {

@@ -13,6 +13,19 @@ Seconds Viewer::room() const {
   return std::max(kLead, box.buffer / film->rate - 2 * film->timeline.block_length() - kStartSlack);
 }
 
+Seconds Viewer::outrun_by() const {
+  Seconds most = 0;
+  for (const Ride& ride : route) most = std::max(most, ride.phase - (picture + room()));
+  return most;
+}
+
+void Viewer::note_overflow(Time now) {
+  const Seconds memory = box.buffer / film->rate;
+  const BlockIndex first = film->block_at(position(now) + memory - film->timeline.block_length());
+  settle(now);
+  if (first < lacking.hull().from) overflowed = {first, lacking.hull().from};
+}
+
 Seconds Viewer::useful_room() const { return std::min(room(), film->most_useful_room); }
 
 int Viewer::most_rides() const { return most_rides_on(box.line, film->rate); }
@@ -41,6 +54,10 @@ void Viewer::settle(Time now) {
     ride.blocks = ride.blocks & film->coming(ride.phase, now);
     lacking.insert(ride.blocks);
   }
+  if (overflowed.empty()) return;
+  // More overflows for as long as its rides go on.
+  if (!lacking.empty()) overflowed.until = std::max(overflowed.until, lacking.hull().from);
+  lacking.insert(overflowed & film->coming(need(), now));
 }
 
 BlockSet Film::held(Time now, Band band) const {

@@ -117,7 +117,8 @@ struct Viewer {
   Phase picture;  // as of `since`, if it is not playing
   Time since;     // when its mode or its picture last changed
 
-  BlockSet lacking;  // as of the last time that it was settled
+  BlockSet lacking;         // as of the last time that it was settled
+  BlockRange overflowed{};  // was sent when its box had no room, and is on no route yet
   Route route;
   capacity::Lease asks;                    // for repair, and for a scan's pictures
   std::optional<Reservation> reservation;  // while it is admitted
@@ -139,7 +140,10 @@ struct Viewer {
   Phase need() const { return picture + kLead; }
   // How far ahead of its picture the box can take film.
   Seconds room() const;
-  // How much of that is worth using to follow a server's stream.
+  // How far its foremost ride runs beyond that room, since stalls have put its picture back.
+  Seconds outrun_by() const;
+  void note_overflow(Time now);
+  // How much of its room is worth using to follow a server's stream.
   Seconds useful_room() const;
   // The streams that its line carries at one time.
   int most_rides() const;

@@ -88,6 +88,11 @@ bool Plant::has_time_to_start() const {
          limits_.processors;
 }
 
+bool Plant::can_shed_excess() const {
+  return is_short_of_time() &&
+         limits_.impairment > std::max(Rate{}, -budget_.free_for(Priority::kFailover));
+}
+
 Rate Plant::free_in_fair_share(Priority priority) const {
   const Rate borrowed = std::max(Rate{}, fair_room() - guests_ - budget_.kept_for_failure());
   return budget_.free_for(priority) - borrowed;
@@ -153,6 +158,7 @@ void Plant::board(Viewer& viewer, Route route, Time now) {
     }
   }
   viewer.route = std::move(route);
+  viewer.overflowed = {};
 }
 
 bool Plant::is_catching_up(Film& film) {

@@ -60,7 +60,10 @@ class Plant {
   void keep_room();
   Rate free_for_controls() const;
   // Whether its processors have time for one more start, beside all that is leased.
+  bool is_short_of_time() const { return limits_.short_of_time; }
   bool has_time_to_start() const;
+  // It has given up more streams than it is now over its limit, so its budget holds until it sheds.
+  bool can_shed_excess() const;
   bool is_behind(Time now) const { return transport_.is_behind(now); }
   // As if every peer were full.
   Rate free_in_fair_share(Priority priority) const;

@@ -66,6 +66,12 @@ bool sits_behind(const Viewer& viewer, const Viewer& ahead) {
          std::ranges::equal(viewer.route, ahead.route, {}, &Ride::stream, &Ride::stream);
 }
 
+// Stalls have put its picture so far behind a ride that its box cannot hold that ride's film.
+bool is_outrun(const Passenger& passenger) {
+  const Viewer& viewer = *passenger.viewer;
+  return viewer.outrun_by() > viewer.film->timeline.block_length();
+}
+
 // The keys are copied out, so that each viewer is read once.
 void sort_foremost_first(std::vector<Viewer*>& viewers) {
   std::vector<std::tuple<Seconds, ViewerId, Viewer*>> keyed;
@@ -151,7 +157,9 @@ Time Regrouper::regroup(Film& film, Time now) {
   if (!pass.may_order) pass.next = film.order_after;
 
   supply_players(pass);
-  if (plant_.is_catching_up(film) || !route(pass)) keep_routes(pass);
+  // On a node that is short of time, whole crowds stall, and their asks would keep it so.
+  const bool urgent = plant_.is_short_of_time() && std::ranges::any_of(pass.passengers, is_outrun);
+  if ((!urgent && plant_.is_catching_up(film)) || !route(pass, urgent)) keep_routes(pass);
   plant_.sweep(film, now);
   supply_others(pass);
   choose_holds(pass, keeper_);
@@ -253,7 +261,7 @@ Supply Regrouper::supply_of(Pass& pass, Viewer& viewer) {
 }
 
 // Returns whether the new routes fit.
-bool Regrouper::route(Pass& pass) {
+bool Regrouper::route(Pass& pass, bool urgent) {
   capacity::Budget& budget = plant_.budget();
   // Sending early can wait, so it must not be what turns a newcomer away, here or at a peer.
   const bool resident = pass.film.is_resident(Track::kPlay);
@@ -281,7 +289,8 @@ bool Regrouper::route(Pass& pass) {
   }
   const Rate before = budget.reserved();
   plant_.book(pass.film, timetable, pass.now);
-  if (!budget.admits(Priority::kControl, before) || budget.is_overdrawn()) return false;
+  const bool fits = budget.admits(Priority::kControl, before) && !budget.is_overdrawn();
+  if (!fits && !(urgent && plant_.can_shed_excess())) return false;
   for (Passenger& passenger : pass.passengers) {
     pass.prefetch_beyond(passenger);
     plant_.board(*passenger.viewer, passenger.route, pass.now);

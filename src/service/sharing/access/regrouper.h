@@ -37,7 +37,7 @@ class Regrouper {
   static Supply share(Pass& pass, const Passenger& ahead, Viewer& viewer);
   Supply supply_of(Pass& pass, Viewer& viewer);
   void supply_others(Pass& pass);
-  bool route(Pass& pass);
+  bool route(Pass& pass, bool urgent);
   void keep_routes(Pass& pass);
 
   Plant& plant_;

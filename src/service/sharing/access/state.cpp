@@ -184,11 +184,11 @@ void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
   starter_.set_course(viewer, Mode::kPlay, viewer.picture + gain, now);
   plant_.transport().show(rider_of(viewer.id), viewer.picture);
   // All the boxes of a late node stall, so only one that cannot hold its streams' film is urgent.
-  const bool has_room = std::ranges::all_of(
-      viewer.route, [&](const Ride& ride) { return ride.phase <= viewer.picture + viewer.room(); });
-  if (limits_.short_of_time && gain < 0 && has_room) {
+  if (limits_.short_of_time && gain < 0 && viewer.outrun_by() == 0) {
     agenda_.note(*viewer.film, Cause::kChance, now);
   } else {
+    // A punctual node has the spare to answer the box's asks for that film.
+    if (limits_.short_of_time && viewer.outrun_by() > 0) viewer.note_overflow(now);
     changed(*viewer.film, now);
   }
 }
@@ -390,7 +390,12 @@ bool AccessPolicy::State::puts_off_regrouping(Time now) const {
 void AccessPolicy::State::regroup(Film& film, Time now) {
   displacer_.restart_the_stalled(film, now);
   film.regroup_at = film.regroup_latest = kNever;
+  const Rate before = plant_.budget().reserved();
   const Time next = regrouper_.regroup(film, now);
+  // Only an urgent regrouping takes more than is free.
+  if (plant_.budget().reserved() > before && plant_.can_shed_excess() && !displacer_.leases_fit()) {
+    displacer_.shed_viewers(films(), now);
+  }
   // A request whose feed has been given up meanwhile must ask again.
   requests_.reconsider(film, now);
   const bool idle = film.viewers.empty() && film.feeds.empty() && film.holds.empty() &&
