@@ -208,6 +208,25 @@ def test_one_nodes_wrong_clock_dates_nothing(cluster, tmp_path, node_a_day_ahead
         assert abs(datetime.fromisoformat(date).timestamp() - time.time()) < 600
 
 
+def test_forget_does_not_count_a_members_wrong_clock_twice(cluster, tmp_path, monkeypatch):
+    subprocess.run(["cc", "-shared", "-fPIC", TOMORROW, "-o", tmp_path / "tomorrow.so"], check=True)
+    cluster.switch_off("store:0")
+    try:
+        with monkeypatch.context() as patch:
+            patch.setitem(cluster.environment, "LD_PRELOAD", str(tmp_path / "tomorrow.so"))
+            cluster.switch_on("store:0")
+            cluster.wait_until_healthy()
+            cluster.switch_off("store:1")
+            refusal = cluster.kvod("subscriber", "forget", 31, expect=1).stderr
+        assert "do not agree on the date" in refusal
+    finally:
+        for member in "store:1", "store:0":
+            if member in cluster.running:
+                cluster.switch_off(member)
+            cluster.switch_on(member)
+            cluster.wait_until_healthy()
+
+
 class SilentTooLong(AssertionError):
     pass
 

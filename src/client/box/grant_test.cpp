@@ -1,4 +1,6 @@
 // What a viewing's grant outlasts, what ends it, and which screens count as playing.
+#include <gtest/gtest-spi.h>
+
 #include "client/box/test_household.h"
 
 namespace kvod::box::test {
@@ -349,6 +351,31 @@ TEST_F(Viewing, ThatNeverPlayedEndsAtItsCloseOrSoonAfterAndLeavesNoRecord) {
     EXPECT_TRUE(come_back(player.grants.at(0)).refusal) << static_cast<int>(reason);
   }
   EXPECT_TRUE(records().empty());
+}
+
+TEST_F(Viewing, ExpectedToFailThatCameBackButNeverPlayedEndsToo) {
+  Home& player = watch(for_a_player(0));
+  run(1s);
+  player.box.close(now, CloseReason::kSuspended);
+  come_back(player.grants.at(0)).box.close(now, CloseReason::kSuspended);
+  run(1s);
+  set_licensed(false);
+  wait(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(come_back(player.grants.at(0)).refusal), "refusal");
+}
+
+TEST_F(Viewing, ExpectedToFailWhoseCloseNoServerHeardStaysShutWhileTheStoreIsSilent) {
+  Home& player = watch(for_a_player(0));
+  play_for(player, 4s);
+  for (access::test::Server& server : servers) server.stopped = true;
+  run(10s);
+  player.box.close(now);
+  run(10s);
+  for (access::test::Server& server : servers) server.stopped = false;
+  run(10s);
+  set_licensed(false);
+  store_answers = false;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plays(come_back(player.grants.at(0)))), "plays");
 }
 
 TEST_F(Viewing, ThatPlayedOnlyWhileTheStoreWasDownOutlastsItsLicenceUnlessItWasClosed) {

@@ -155,8 +155,7 @@ void Playback::tell_of_live_edge(Time now) {
 void Playback::take_grant(Time now, const std::string& grant) {
   if (grant == ticket_) return;
   ticket_ = grant;
-  // A paused box makes no other save that would bring an extended grant to the store.
-  if (saver_.has_ticket()) go_on_record(now);
+  if (saver_.has_ticket()) saver_.use_ticket(ticket_);
   if (admitted()) observer_.granted(now, ticket_);
 }
 

@@ -10,7 +10,7 @@ namespace kvod::access {
 
 // A box's saves bring its grant to the store, but a box that has closed gives up within seconds.
 // A viewing with no stored grant is taken for unplayed, and one with no stored end for open. So the
-// node stores the grant of each session whose last report found the store away.
+// node stores the grant of each session whose last report found the store away, and each extension.
 class LateGrants {
  public:
   LateGrants(const Directory& directory, store::SessionStore& store)

@@ -96,6 +96,12 @@ void Reporter::correct_dates(Time now, Session& session) {
   session.signed_grant = boxes_.signer().sign(session.grant, session.caller.claim.screen_id());
 }
 
+// A paused box makes no save that would bring it to the store.
+void Reporter::store_grant(Time now, const Session& session) {
+  if (!session.reported && session.standing == sharing::Standing::kNewcomer) return;
+  late_grants_.add(now, session.caller.claim.screen_id(), session.grant, SessionEnd::kNotYet);
+}
+
 void Reporter::follow(Time now, Session& session, const wire::Want& want) const {
   store::SessionReport& report = session.report;
   if (want.tally().moves() > report.moves || session.caller.claim.screens() != report.screens) {

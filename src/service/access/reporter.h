@@ -33,6 +33,7 @@ class Reporter {
   void note_new(Time now, const Session& session);
   // Corrects the session's grant and report, if the node's own clock dated them wrongly.
   void correct_dates(Time now, Session& session);
+  void store_grant(Time now, const Session& session);  // whose term has changed
   void follow(Time now, Session& session, const wire::Want& want) const;
   void keep_up(Time now, Session& session);
   // To a store that does not know of it yet, or was made anew.

@@ -67,6 +67,16 @@ TEST_F(Reporting, ANewSessionDoesNotWaitBehindTheGuestsOfAFailedPeer) {
   EXPECT_TRUE(is_stored(5000));
 }
 
+// Its report is what stops a screen too many, so it must not wait for the guests' turns.
+TEST_F(Reporting, ANewSessionIsStoredWithinTwoSecondsThoughTheAnswersAreLost) {
+  memory.answer_loss = 1;
+  for (int guest = 1; guest <= 2000; ++guest) seat(guest, sharing::Standing::kAdmitted);
+  run(200ms);
+  seat(5000, sharing::Standing::kNewcomer);
+  run(2s);
+  EXPECT_TRUE(is_stored(5000));
+}
+
 TEST_F(Reporting, EverySessionHasItsTurnThoughTheAnswersAreLost) {
   memory.answer_loss = 1;
   for (int guest = 1; guest <= 2000; ++guest) seat(guest, sharing::Standing::kAdmitted);

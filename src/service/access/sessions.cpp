@@ -5,6 +5,7 @@
 #include "service/access/households.h"
 #include "service/access/live_edge.h"
 #include "service/access/rights.h"
+#include "service/access/status_parts.h"
 
 namespace kvod::access {
 namespace {
@@ -24,16 +25,7 @@ constexpr Duration kLatestCheckIn = 500ms;
 constexpr Duration kNewsSpreadOver = 1s;
 constexpr Duration kLeastBetweenNews = 50us;
 constexpr Duration kMostBetweenNews = 250us;
-constexpr Duration kLongDeaf = 10s;  // more than a pause of the node, or a slow join, explains
 constexpr Duration kHouseholdsEvery = 250ms;
-
-// A box of 3.0.0 passes over a code that it does not know, and would go on asking.
-void write_refusal(const Refusal& refusal, wire::Status& status) {
-  const bool is_new_code = refusal.code == wire::GRANT_ENDED;
-  status.set_refusal_code(is_new_code ? wire::NOT_ALLOWED : refusal.code);
-  if (is_new_code) status.set_exact_refusal_code(refusal.code);
-  status.set_refusal(refusal.text);
-}
 
 // Of two sessions on one screen, one that only goes on gives way to a later opening.
 bool gives_way(const wire::Want& want, const auth::Grant& grant, const Session* live) {
@@ -61,7 +53,8 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
       entitlement_(directory, store, boxes, admission_),
       streams_(policy, sender, config.seed),
       standbys_(directory, config.id),
-      table_(boxes.doorways()) {}
+      table_(boxes.doorways()),
+      scorecard_(service_groups_) {}
 
 void Sessions::prefetch(ScreenId screen) const {
   const Session* session = table_.find(screen);
@@ -143,7 +136,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   if (std::holds_alternative<AdmissionControl::SendElsewhere>(decision)) {
     turn_away(caller, want.session(), std::nullopt);
   } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {
-    if (!want.homecoming()) note_refusal(now, caller, title.id, *refusal);
+    if (!want.homecoming()) scorecard_.note_refusal(now, caller, title.id, *refusal);
     turn_away(caller, want.session(), *refusal);
   } else if (const auto* repeat = std::get_if<AdmissionControl::RepeatRefusal>(&decision)) {
     turn_away(caller, want.session(), repeat->refusal);
@@ -318,9 +311,7 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   session.shows_grant = want.ticket() == session.signed_grant;
   note_traits(now, session, traits_of(want, usual_memory_ / session.rate));
   session.hub_seen = want.hub_seen();
-  Quality& quality = quality_[session.service_group];
-  count_harm(session, want, quality.harm);
-  count_start(session, want, quality.starts);
+  scorecard_.count(session, want);
   note_darkness(now, session, want);
   streams_.read_meter(session);
   reporter_.follow(now, session, want);
@@ -438,14 +429,16 @@ void Sessions::take_answers(Time now) {
   for (const auto& [caller, id, title, refusal, recalled] : refusals) {
     const Session* live = table_.find(caller.claim.screen_id());
     if (live != nullptr && live->id == id) continue;
-    note_refusal(now, caller, title, refusal);
+    scorecard_.note_refusal(now, caller, title, refusal);
     turn_away(caller, id, refusal);
   }
 }
 
 bool Sessions::stop_if_forbidden(Time now, Session& session) {
+  const store::Date ends = session.grant.ends;
   reporter_.correct_dates(now, session);
   const std::optional<Refusal> refusal = entitlement_.review(now, session, node_);
+  if (session.grant.ends != ends) reporter_.store_grant(now, session);
   if (refusal) stop(now, session, *refusal);
   return refusal.has_value();
 }
@@ -465,7 +458,7 @@ void Sessions::attend(Time now, Session& session) {
     } else {
       // Otherwise a homecoming was only put off.
       if (session.lacks_credentials) {
-        note_refusal(now, session.caller, session.title, session.refusal);
+        scorecard_.note_refusal(now, session.caller, session.title, session.refusal);
       }
       turn_away(session.caller, session.id, session.refusal);
     }
@@ -502,28 +495,13 @@ void Sessions::send_status(Time now, Session& session) {
   status.set_peers_busy(governor_.peers_are_short_too());
   if (session.standby) status.set_standby(raw(*session.standby));
   if (session.hub_seen != standbys_.hub().digest()) *status.mutable_hub() = standbys_.hub();
-  const bool owed = admitted && (session.lacks_credentials || !session.shows_grant);
-  if (owed) status.set_ticket(session.signed_grant);
-  if (const Title* title = owed ? directory_.find(session.title) : nullptr;
-      title != nullptr && !check_key_holder(session.caller.claim, *title)) {
-    status.set_key(title->key.data(), title->key.size());
-    for (const Variant& variant : title->variants) {
-      const Title* asset = directory_.find(variant.id);
-      if (asset != nullptr) status.add_variant_keys(asset->key.data(), asset->key.size());
-    }
-  }
+  write_credentials(session, directory_, status);
   if (const Title* title = session.is_live ? directory_.find(session.title) : nullptr) {
     describe_end(title->timeline.extent, status);
   }
   const Time again = now + (governor_.is_short_of_time() ? kStatusRepeatWhenBusy : kStatusRepeat);
   session.status_at = streams_.describe(now, session, status) ? kNever : again;
   boxes_.send(session.caller, message);
-}
-
-void Sessions::note_refusal(Time now, const auth::Caller& caller, TitleId title,
-                            const Refusal& refusal) {
-  refusals_.add(now, title, refusal.text);
-  ++quality_[find_service_group(service_groups_, caller.address.ip)].refused;
 }
 
 // With no refusal, the box is only told to try another node, and which there are.
@@ -540,23 +518,6 @@ void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id,
     *status.mutable_hub() = standbys_.hub();
   }
   boxes_.send(caller, message);
-}
-
-BoxFigures Sessions::figures() const {
-  BoxFigures figures{.by_version = boxes_.count_rejected_versions(), .by_service_group = quality_};
-  for (const auto& [group, quality] : quality_) {
-    figures.harm.add(quality.harm);
-    figures.starts.add(quality.starts);
-  }
-  figures.by_version[wire::kVersion] = table_.size();
-  for (const Session& session : table_.all()) {
-    if (const auto* group = session.service_group) ++figures.by_service_group[group].sessions;
-    if (session.traits.home) ++figures.guests;
-    if (session.dark_from <= session.heard) ++figures.without_picture;
-    if (!session.traits.hears_multicast) ++figures.without_multicast;
-    if (session.heard > session.heard_multicast + kLongDeaf) ++figures.long_without_multicast;
-  }
-  return figures;
 }
 
 }  // namespace kvod::access

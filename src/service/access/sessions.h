@@ -4,8 +4,8 @@
 #include "service/access/entitlement.h"
 #include "service/access/hub.h"
 #include "service/access/probation.h"
-#include "service/access/refusal_log.h"
 #include "service/access/reporter.h"
+#include "service/access/scorecard.h"
 #include "service/access/session_streams.h"
 #include "service/access/session_table.h"
 #include "service/capacity/governor.h"
@@ -59,8 +59,8 @@ class Sessions {
   SessionTable& table() { return table_; }
   const SessionTable& table() const { return table_; }
   std::size_t size() const { return table_.size(); }
-  const RefusalLog& refusals() const { return refusals_; }
-  BoxFigures figures() const;
+  const RefusalLog& refusals() const { return scorecard_.refusals(); }
+  BoxFigures figures() const { return scorecard_.figures(boxes_, table_); }
   std::span<const ServiceGroup> service_groups() const { return service_groups_; }
 
  private:
@@ -91,7 +91,6 @@ class Sessions {
   bool waits_in_vain(const Session& session) const;
   void report_soon(Time now, Session& session);
   void send_status(Time now, Session& session);
-  void note_refusal(Time now, const auth::Caller& caller, TitleId title, const Refusal& refusal);
   void turn_away(const auth::Caller& caller, std::uint64_t id, const std::optional<Refusal>& why);
 
   AccessId node_;
@@ -111,8 +110,7 @@ class Sessions {
 
   transport::Agenda<Session> agenda_;
   SessionTable table_;
-  RefusalLog refusals_;
-  std::map<const ServiceGroup*, Quality> quality_;
+  Scorecard scorecard_;
   capacity::Governor governor_;  // as it stood at the last beat
   bool cut_off_ = false;
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };

@@ -52,8 +52,8 @@ std::optional<ClockOffset> agree_on_offset(std::span<const std::optional<ClockOf
   return known[known.size() / 2];
 }
 
-AgreedClock::AgreedClock(const StoreConfig& config)
-    : thread_([this, config](const std::stop_token& stop) { keep_asking(stop, config); }) {}
+AgreedClock::AgreedClock(const StoreConfig& config, OwnClock own_clock)
+    : thread_([=, this](const std::stop_token& stop) { keep_asking(stop, config, own_clock); }) {}
 
 std::optional<Date> AgreedClock::date(Time now) const {
   const std::scoped_lock lock(mutex_);
@@ -61,7 +61,8 @@ std::optional<Date> AgreedClock::date(Time now) const {
   return Date(std::chrono::floor<Date::duration>(now.time_since_epoch() + *offset_));
 }
 
-void AgreedClock::keep_asking(const std::stop_token& stop, const StoreConfig& config) {
+void AgreedClock::keep_asking(const std::stop_token& stop, const StoreConfig& config,
+                              OwnClock own_clock) {
   std::vector<std::optional<ClockOffset>> members(config.members.size());
   std::optional<ClockOffset> agreed;
   do {
@@ -74,7 +75,7 @@ void AgreedClock::keep_asking(const std::stop_token& stop, const StoreConfig& co
       }
       // This machine may be a member's, so its clock counts only once every member has been asked.
       std::optional<ClockOffset> own;
-      if (member + 1 == members.size()) {
+      if (own_clock == OwnClock::kVotes && member + 1 == members.size()) {
         own = std::chrono::system_clock::now().time_since_epoch() - steady_now();
       }
       if (const auto latest = agree_on_offset(members, own)) agreed = latest;
@@ -84,8 +85,8 @@ void AgreedClock::keep_asking(const std::stop_token& stop, const StoreConfig& co
   } while (rest(stop, agreed && is_a_majority(members) ? kAskDateEvery : kAskDateAgain));
 }
 
-std::optional<Date> ask_date(const StoreConfig& config, Duration patience) {
-  const AgreedClock clock(config);
+std::optional<Date> ask_date(const StoreConfig& config, Duration patience, OwnClock own_clock) {
+  const AgreedClock clock(config, own_clock);
   const Time give_up = std::chrono::steady_clock::now() + patience;
   for (Time now; (now = std::chrono::steady_clock::now()) < give_up; rest({}, 2ms)) {
     if (const std::optional<Date> date = clock.date(now)) return date;

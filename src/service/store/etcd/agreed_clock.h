@@ -19,19 +19,23 @@ using ClockOffset = Duration;
 std::optional<ClockOffset> agree_on_offset(std::span<const std::optional<ClockOffset>> members,
                                            std::optional<ClockOffset> own);
 
+// Whether this machine's clock may stand in for a member's. It may itself be another member's, and
+// so count twice.
+enum class OwnClock : std::uint8_t { kVotes, kIgnored };
+
 // The date by the members' clocks, which it asks from a thread of its own. While they are out of
 // reach it runs on by the steady clock.
 class AgreedClock {
  public:
   static constexpr const char* kPath = "/v1/date";  // of a guard; in milliseconds since 1970
 
-  explicit AgreedClock(const StoreConfig& config);
+  explicit AgreedClock(const StoreConfig& config, OwnClock own_clock = OwnClock::kVotes);
 
   // `now` is by the steady clock. It may be called from any thread.
   std::optional<Date> date(Time now) const;
 
  private:
-  void keep_asking(const std::stop_token& stop, const StoreConfig& config);
+  void keep_asking(const std::stop_token& stop, const StoreConfig& config, OwnClock own_clock);
 
   mutable std::mutex mutex_;
   std::optional<ClockOffset> offset_;
@@ -39,6 +43,7 @@ class AgreedClock {
 };
 
 // For a command. Empty if the members do not agree, or do not answer in time.
-std::optional<Date> ask_date(const StoreConfig& config, Duration patience);
+std::optional<Date> ask_date(const StoreConfig& config, Duration patience,
+                             OwnClock own_clock = OwnClock::kVotes);
 
 }  // namespace kvod::store

@@ -23,8 +23,8 @@ constexpr auto kDatesApart = 250ms;  // as two machines reckon the members' cloc
 constexpr std::size_t kReaders = 3;
 
 // Sessions are dated by it.
-Date agreed_date(const StoreConfig& config) {
-  if (const std::optional<Date> date = ask_date(config, kPatience)) return *date;
+Date agreed_date(const StoreConfig& config, OwnClock own_clock = OwnClock::kVotes) {
+  if (const std::optional<Date> date = ask_date(config, kPatience, own_clock)) return *date;
   throw Error("the store's members do not agree on the date, or do not answer");
 }
 
@@ -97,7 +97,9 @@ Forgotten Subscribers::forget(SubscriberId subscriber) {
   // Counted first, since a member may carry out the order before this does.
   Forgotten had{read(subscriber).viewings.size()};
   visit_all({subscriber}, [&](const SessionReport&) { ++had.records; });
-  merge_orders(*client_, subscriber, {.forgotten = agreed_date(config_) + kDatesApart});
+  // Too early a date would stop no session, and too late a one would bar those that are to come.
+  const Date date = agreed_date(config_, OwnClock::kIgnored);
+  merge_orders(*client_, subscriber, {.forgotten = date + kDatesApart});
   std::this_thread::sleep_for(2 * kDatesApart);  // so that whatever begins after this is let be
   for (const std::string& key :
        {keys::household(subscriber), keys::under(keys::kDisplaced, subscriber)}) {
