@@ -154,6 +154,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [What two members cannot know](what-two-members-cannot-know.md)
 - [A slow member of the store was taken for a stopped one](slow-members-of-the-store.md)
 - [A place for each screen, with its evidence](a-place-for-each-screen.md)
+- [A model of a household's sittings](a-model-of-sittings.md)
 - [A watch is as far as its last change](a-watch-is-as-far-as-its-last-change.md)
 
 ## Subscribers and keys

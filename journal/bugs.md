@@ -20,6 +20,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [A backup replaced a symbolic link](bug-backup-replaces-a-link.md)
 - [A backup replaced the only copy of later places](bug-backup-replaces-a-newer-than-was-restored.md)
 - [A hub with one large street and one small one refused viewers beside an idle peer](bug-big-street-small-street.md)
+- [A box dropped bookmarks while the store was down](bug-bookmarks-dropped-in-an-outage.md)
 - [A box joined its groups on the wrong interface](bug-box-joins-on-the-wrong-card.md)
 - [A box that went home to a node that was cut from the store lost its seat](bug-box-that-goes-home-to-a-cut-node-loses-its-seat.md)
 - [A box that heard no multicast went home to a node that flapped](bug-box-without-multicast-went-home-to-a-flapping-node.md)
@@ -65,6 +66,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [A server with a film's only copy was called safe to stop](bug-drain-of-a-films-only-copy.md)
 - [`drain` sent viewers off a node's flash to servers that had no room](bug-drain-of-a-node-with-flash.md)
 - [A drain onto a peer that boxes could not reach shut out every newcomer](bug-drain-onto-a-peer-that-boxes-cannot-reach.md)
+- [After a restore, an earlier close hid a later one](bug-earlier-close-hid-a-later-one.md)
 - [Each election gave a dead server its whole time again](bug-election-restarts-gone-after.md)
 - [`labels = []` brought back a label that had been taken away](bug-empty-labels-bring-back-an-option.md)
 - [An empty member with an old cluster file waited for good](bug-empty-member-waits-for-good.md)
@@ -82,6 +84,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [One flipped bit in `placement` stopped the store](bug-flipped-bit-in-placement-stops-the-store.md)
 - [A flipped key, a restart and a copy left no way to choose](bug-flipped-key-and-a-restart.md)
 - [`status` passed while two store members could not reach each other](bug-followers-cut-from-each-other.md)
+- [`forget` counted one wrong clock twice](bug-forget-counts-one-clock-twice.md)
 - [`forget` missed a session that was out of touch](bug-forget-misses-a-session.md)
 - [A member's fresh copy confirmed its damaged source](bug-fresh-copy-confirms-its-source.md)
 - [A restore from the nodes retired a title again](bug-from-nodes-undoes-an-unretire.md)
@@ -149,6 +152,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [A block came back after its unblock](bug-late-copy-undoes-block-or-unblock.md)
 - [An ingest while the disks were late lost the film](bug-late-disks-lose-a-film.md)
 - [A repeated removal undid a bookmark that had been set again](bug-late-edit-undoes-a-bookmark.md)
+- [A key that waited at a frozen gateway moved the household back](bug-late-key-in-the-page.md)
 - [A late node spent its time on messages, and sent no film](bug-late-node-sends-no-film.md)
 - [A removal that lay in a paused node took away a newer bookmark](bug-late-removal-after-many-edits.md)
 - [A pause that waited out a cut line undid a newer session](bug-late-save-undoes-a-newer-session.md)
@@ -192,12 +196,15 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [A node that was cut from one film's servers kept its paused viewers](bug-node-without-holders-kept-its-boxes.md)
 - [Nodes destroyed files called `catalog` and `label`](bug-nodes-erase-other-peoples-files.md)
 - [Access nodes that were short of processor time collapsed together](bug-nodes-short-of-time-collapse-together.md)
+- [A paused box of an earlier release lost its grant's extension](bug-old-paused-box-loses-its-extension.md)
 - [A program that was missed in an upgrade harmed the new store](bug-old-programs-harm-a-new-store.md)
 - [Play did not end a line's rest](bug-play-did-not-end-a-rest.md)
+- [A viewing that played in an outage was taken for unplayed](bug-played-viewing-lapsed-after-an-outage.md)
 - [A change of film skipped admission, and a switch gave away the room of silent boxes](bug-room-was-not-held-for-one-viewing.md)
 - [After a restore, one pin erased all other pins and counts](bug-restore-loses-pins-and-counts.md)
 - [A server with many assets could not enrol](bug-server-with-many-assets-cannot-enrol.md)
 - [A service group was overfilled when it lost multicast, and was slow to start many boxes](bug-service-groups-overfilled-and-slow-to-start.md)
+- [Film that was skipped paid for an outage](bug-skipped-film-paid-for-an-outage.md)
 - [Tapping skip on a slow line lost film, and large titles stalled after a jump](bug-starts-were-timed-for-one-stream.md)
 - [A noisy progressive film was taken for interlaced](heeding-a-master.md#fields)
 - [`--screen 010` meant screen 8](bug-numbers-are-misread.md)

@@ -28,7 +28,8 @@ class SittingsModel : public Household, public testing::WithParamInterface<std::
     const CloseReason reason = leave();
     check_bill();
     if (draw(2) == 0) check_grant(reason, backup);
-    wait(store::Places::kRebootsWithin);
+    // A screen whose last save was lost goes on from its own place, as after a reboot.
+    wait(sitting_.last_save_is_stored ? 1h : store::Places::kRebootsWithin);
   }
 
   std::string story;
@@ -42,6 +43,7 @@ class SittingsModel : public Household, public testing::WithParamInterface<std::
     Options options;
     Time opened;
     Seconds slack = kSlack;
+    bool last_save_is_stored = false;
   };
 
   std::size_t draw(std::size_t count) { return random_.next() % count; }
@@ -90,9 +92,11 @@ class SittingsModel : public Household, public testing::WithParamInterface<std::
     say("opens at a node that has started before the store, with its clock stepped");
     Node& node = nodes[sitting_.node];
     node.start_before_the_store(draw(2) == 0 ? 5min : -5min);
+    memory().available = false;
     run(3s);
     switch_on(place_);
     run(3s);
+    memory().available = true;
     node.reach_store(true);
     run(3s);
   }
@@ -146,7 +150,7 @@ class SittingsModel : public Household, public testing::WithParamInterface<std::
       run(20s);
       return CloseReason::kSuspended;
     }
-    memory().available = way == 1;
+    memory().available = sitting_.last_save_is_stored = way == 1;
     say(fmt::format("{}, with the store {}", reason == CloseReason::kQuit ? "quits" : "suspends",
                     memory().available ? "up" : "down"));
     home_->box.close(now, reason);

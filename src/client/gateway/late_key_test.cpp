@@ -1,4 +1,5 @@
 // A page's keys that were held up on their way.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/box/test_household.h"
@@ -56,6 +57,9 @@ class LateKey : public box::test::Household {
 TEST_F(LateKey, ThatPausesUndoesNothing) { EXPECT_GE(resume_after({Button::kPause}, 4s), 20'000); }
 TEST_F(LateKey, ThatJumpsUndoesNothingAfterALongOutage) {
   EXPECT_GE(resume_after({Button::kJump, 5000}, 12s), 20'000);
+}
+TEST_F(LateKey, ExpectedToFailThatJumpsUndoesNothingAfterAShortOutage) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(resume_after({Button::kJump, 5000}, 6s), 20'000), "resume");
 }
 TEST_F(LateKey, CountsIfItWasOnlyALittleLate) {
   EXPECT_LT(resume_after({Button::kPause}, 1s), 500);
