@@ -26,3 +26,10 @@ The second took any new block for the end of the trouble, and other viewers' blo
 **Cost.** A line that passes messages and no film now costs slates where the player used to wait. Slates move the saved place, so after 30 s of film the player waits, as in an outage.
 
 With this, the cache's list of titles' formats got a bound (`HlsCache.*`).
+
+## A block that is damaged in every copy
+
+I took this for the same bug, and it still hung after that cure. Each server withdraws its whole copy, so the film is lost, and no node grants a start. That looks like an outage.
+The gateway now remembers which servers last had each film. If they all run, and for 20 s none has it, a viewing that waits ends with 503 and that reason.
+It ends whole, because FFmpeg would skip from one refused segment to the next. The tests are `Library.TellsARuinedFilm*` and `HlsViewing.AFilmThatNoServerCanMend*`.
+A gateway that starts after the loss does not know who had the film, so its players still wait.

@@ -1,11 +1,13 @@
-# Leads of the gateway that were no bugs
+# Leads about the gateway and its players
 
-A model tried each on real processes.
+A model followed these up. The runs were on three busy cores.
 
-| Lead | What showed |
+| Lead | Outcome |
 |---|---|
-| The gateway is slow to end on SIGTERM | It took 0.1 to 0.2 s in seven tries: idle, in or after an HLS viewing, and idle with the store frozen. With a viewer and the store frozen it took 5.1 s, which is its box's wait for the last save. The manual now says so |
-| A fast-forward runs out unseen in a short cut of the line | The page's line stalled for 7 s near the end. The place stayed where its picture was, and the film was finished only once the page had shown the rest of the scan. After a reset it played on from its picture. An unplugged RTSP player kept its place too, though its record's `reason` was `end` |
-| mpv leaves a `displaced` record of 0 s | It opens the master playlist twice, and each opening is admitted. Both records are true, and the manual says so |
-| A lost RTP packet is not repaired or told | RTP has no repair, and the gateway hears of a loss only seconds later. The manual gives it as a limit |
-| The console shows no restart of a store member, and has no field for its password | Neither is promised. A member that is down is shown as such |
+| Shaka Player has no subtitles by `cmaf.m3u8` in a film of 4 s | It fetches the right cue. By its source, `TextEngine.appendBuffer` defers text until it has a timestamp offset. That seems to come only with a later video segment, and in so short a film none follows. No cure was tried |
+| Shaka's rewind was unconfirmed | It works by DASH and by `cmaf.m3u8`: 27 s back in 8 s, in order. But after `cancelTrickPlay` it showed only the key frames that it held, and by DASH it made no request in 15 s. That was not tried against a plain web server |
+| dash.js never ends a growing title after a gateway's restart | It had used up its tries for the manifest. With `retryAttempts.MPD` the tester's script ends cleanly, and the manual now says so |
+| `tests/narrowing-line` had been eased to accept the middle rendition, in 110 s | It asks for the top one in 90 s again, and fails. Its picture stays at 360p, with the same rates. Film comes at the speed of play, which a player takes for a slow line |
+| A node that lacks one rendition would leave out its key, and the box would ignore every switch | By reading, `Film::titles` makes an edition's titles from one record, so a node has all or none |
+| Silent connections delay a node's `/health` | They do, since each holds one of four threads for a second. More threads would only move the limit. It has a test that is expected to fail |
+| RTSP with no `TEARDOWN` keeps an old edition | By reading, it does: the gateway knows a player only by its URL, so it cannot tell a new viewing from one that reconnects. The film is whole, and of one edition |

@@ -98,7 +98,7 @@ APPS = {
         .then(({url, start}) => player.load(url, start)).then(() => video.play(), fail);"""),
     "dash.js": ("dashjs/dist/modern/umd/dash.all.min.js", OPEN + """
       window.player = dashjs.MediaPlayer().create();
-      player.updateSettings({streaming: {retryAttempts: {MediaSegment: 30}}});
+      player.updateSettings({streaming: {retryAttempts: {MediaSegment: 30, MPD: 30}}});
       player.on('error', ({error}) => failures.push(JSON.stringify(error)));
       window.chooseSound = (track) => player.setCurrentTrack(player.getTracksFor('audio')[track]);
       open(arguments[0]).then(({url, start}) => player.initialize(video, url, true, start));"""),

@@ -4,6 +4,7 @@ import contextlib
 import json
 import resource
 import signal
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -140,3 +141,14 @@ def test_players_show_every_frame_of_ingests_own_encoding(cluster, tmp_path):
     for subscriber, flags in (8, ["-rtsp_transport", "tcp"]), (9, ["-v", "fatal"]):
         url = rtsp_url(cluster, subscriber, title="old")
         assert decode_numbers(*flags, "-i", url) == list(range(4 * FPS))
+
+
+@pytest.mark.xfail(reason="see docs/known-issues.md", raises=AssertionError)
+def test_silent_connections_do_not_delay_a_nodes_health(cluster):
+    host, port = cluster.nodes["access:0"]["second_address"].split(":")
+    with contextlib.ExitStack() as stack:
+        began = time.monotonic()
+        for _ in range(8):
+            stack.enter_context(socket.create_connection((host, port)))
+        cluster.http("access:0", "/health")
+        assert time.monotonic() - began < 1

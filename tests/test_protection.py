@@ -350,6 +350,19 @@ def test_hls_names_the_right_key_and_cipher_or_is_refused(
         assert "is for cenc" in refused.stderr
 
 
+def test_a_refused_hls_playlist_stops_no_other_film(cluster, tmp_path):
+    (tmp_path / "keys.xml").write_text(
+        f'<CPIX><ContentKey kid="{uuid.UUID(int=2)}">{coded_element("PlainValue", 16 * "k")}'
+        "</ContentKey></CPIX>")
+    cluster.kvod("ingest", make_small_film(tmp_path / "untagged.mp4", 2), "--protect",
+                 "--cpix", tmp_path / "keys.xml")
+    secret = token(cluster, next(subscribers))
+    playing = Manifest(dash_url(cluster, 0, secret=secret))
+    playing.save(tmp_path / "before.mp4", 0, [0])
+    assert fetch(cmaf_url(cluster, 0, title="untagged", secret=secret))[0] == 403
+    playing.save(tmp_path / "after.mp4", 0, range(1, 10))
+
+
 def test_a_paused_viewing_goes_on_under_the_protection_that_it_began_with(cluster, tmp_path):
     changes = {"shut": ([], "protect"), "rekeyed": (["--protect"], "protect"),
                "opened": (["--protect"], "unprotect")}

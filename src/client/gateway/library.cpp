@@ -145,11 +145,28 @@ std::optional<Title> Library::find_retired(std::string_view name) const {
 
 void Library::note_losses(const Directory& directory) {
   std::set<TitleId> lost;
+  std::map<TitleId, std::vector<ServerId>> holders;
   for (const auto& [id, asset] : directory.titles()) {
     if (directory.is_a_lost_variant(asset)) lost.insert(id);
+    holders.emplace(id, directory.copies_of(id));
   }
+  const auto runs = [&](ServerId server) {
+    return directory.servers.contains(server) && directory.inventories.contains(server);
+  };
   const std::scoped_lock lock(mutex_);
   lost_.swap(lost);
+  ruined_.clear();
+  for (auto& [id, servers] : holders) {
+    if (!servers.empty()) continue;
+    servers = std::move(holders_[id]);
+    if (!servers.empty() && std::ranges::all_of(servers, runs)) ruined_.insert(id);
+  }
+  holders_.swap(holders);
+}
+
+bool Library::is_ruined(TitleId asset) const {
+  const std::scoped_lock lock(mutex_);
+  return ruined_.contains(asset) && !lost_.contains(asset);
 }
 
 bool Library::has_lost(TitleId edition, std::size_t variant) const {

@@ -40,6 +40,9 @@ class Library {
   std::optional<Title> find(TitleId id) const;                     // even a retired one
   std::optional<Title> find_retired(std::string_view name) const;  // the last that was
   bool has_lost(TitleId edition, std::size_t variant) const;
+  // The servers that had it are running, and none has it whole any more, nor any variant. So this
+  // is no outage.
+  bool is_ruined(TitleId asset) const;
   // Adds what a box is not told of its title.
   Title complete(Title title) const;
   // What the title had before its present protection, for as long as a grant from then can last.
@@ -71,7 +74,9 @@ class Library {
   std::shared_ptr<const Entries> entries_;
   std::vector<SubscriberId> blocked_;  // in order
   std::unordered_map<TitleId, Title> titles_;
-  std::set<TitleId> lost_;  // variants
+  std::set<TitleId> lost_;                            // variants
+  std::map<TitleId, std::vector<ServerId>> holders_;  // when each asset last had any
+  std::set<TitleId> ruined_;
   std::multimap<TitleId, EarlierProtection> earlier_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/core/inventory.h"
+
 namespace kvod::gateway {
 namespace {
 
@@ -72,6 +74,28 @@ TEST(Library, OfRetiredTitlesWithOneNameFindsTheLastToBeRetired) {
     library.replace(directory);
     EXPECT_EQ(library.find_retired("film").value().id, TitleId{last});
   }
+}
+
+TEST(Library, TellsARuinedFilmFromAnOutageOfItsServers) {
+  constexpr TitleId kFilm{1};
+  const auto with_it = std::make_shared<Inventory>(Inventory{.films = {kFilm}});
+  Directory directory;
+  directory.put({.id = kFilm, .name = "film"});
+  directory.servers = {{ServerId{0}, {}}, {ServerId{1}, {}}};
+  directory.inventories = {{ServerId{0}, with_it}, {ServerId{1}, std::make_shared<Inventory>()}};
+  Library library;
+  const auto is_ruined = [&] {
+    library.note_losses(directory);
+    return library.is_ruined(kFilm);
+  };
+  EXPECT_FALSE(is_ruined());
+  directory.servers.erase(ServerId{0});
+  EXPECT_FALSE(is_ruined());
+  directory.servers[ServerId{0}] = {};
+  directory.inventories[ServerId{0}] = std::make_shared<Inventory>();
+  EXPECT_TRUE(is_ruined());
+  directory.inventories[ServerId{0}] = with_it;
+  EXPECT_FALSE(is_ruined());
 }
 
 TEST(Library, RefusesNobodyOnTheWordOfAnOldCopy) {

@@ -178,6 +178,8 @@ class Sessions::Session final : public settop::Screen,
   }
 
   void tick() {
+    tuner_.attempt(
+        [&] { viewing_.hear_of_copies(io::Loop::now(), library_.is_ruined(viewing_.edition())); });
     bool stays = true;
     tuner_.attempt([&] { stays = viewing_.tick(io::Loop::now(), count_channels() > 0); });
     if (++quiet_ticks_ > kTicksBeforeDoubt) close_vanished_channels();

@@ -16,6 +16,8 @@ using Kind = Resource::Kind;
 
 // An admitted player waits for as long as it likes: at an error it would skip the segment, or stop.
 constexpr Duration kLongestOpening = 30s;
+constexpr Duration kTimeToMend = 20s;
+constexpr Duration kLongWait = 3s;  // film from the cache comes sooner
 // A stock player never says that it has left. One that is paused keeps its connections open.
 constexpr Duration kGoneAfter = 10s;
 constexpr Duration kLongestPause = 10min;
@@ -88,6 +90,16 @@ bool Viewing::tick(Time now, bool is_connected) {
       (is_connected && parting_ == Parting::kNone && beats_within(kLongestBetweenHeartbeats));
   return parting_ != Parting::kSaidGoodbye && now < makes_way_at_ &&
          now < busy_at_ + (may_be_paused ? kLongestPause : kGoneAfter);
+}
+
+// The whole viewing ends, since a player that is refused one segment skips to the next.
+void Viewing::hear_of_copies(Time now, bool are_ruined) {
+  if (!are_ruined || !is_admitted()) unruined_at_ = now;
+  const auto is_stuck = [now](const Waiting& each) { return now >= each.since + kLongWait; };
+  if (now < unruined_at_ + kTimeToMend || std::ranges::none_of(waiting_, is_stuck)) return;
+  session_.suspend();
+  refuse_all(
+      last_word_.emplace(Answer{Outcome::kUnavailable, "no server has a whole copy of this film"}));
 }
 
 void Viewing::tune(const Title& title, std::string folder) {
@@ -178,6 +190,7 @@ std::optional<FrameIndex> Viewing::frame_named_by(const Request& request) const 
 
 void Viewing::admit(Time now, FrameIndex frame) {
   ensure(!tracker_, "an HLS viewing is admitted once");
+  unruined_at_ = now;
   segments_.emplace(title_.timeline);
   listing_.emplace(title_, kbps_, folder_, session_);
   steering_.emplace(title_, frame, deck_, cache_);

@@ -21,8 +21,13 @@ class Viewing {
   void ask(Time now, Request request);
   void hear(Time now, const PageReport& report);  // with nothing in it, a heartbeat
 
+  TitleId edition() const { return title_.edition_id(); }
+
   // From the catalog, so that an opening at a given time needs no store.
   void expect(const Timeline& timeline) { title_.timeline = timeline; }
+
+  // From the catalog too, every second. The copies may yet mend one another.
+  void hear_of_copies(Time now, bool are_ruined);
 
   // From the box. The package is null if the film is not real video.
   void tune(const Title& title, std::string folder);  // of its resources, from the master playlist
@@ -101,6 +106,7 @@ class Viewing {
 
   Parting parting_ = Parting::kNone;
   Time busy_at_;
+  Time unruined_at_;
   Time makes_way_at_ = kNever;  // for a new session, once this one has been closed
   std::optional<Time> heartbeat_at_;
   std::optional<Seconds> reported_;     // the last place that the page named

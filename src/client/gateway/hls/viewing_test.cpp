@@ -73,6 +73,20 @@ TEST_F(HlsViewing, SegmentsFromAPlannedEndOnWaitUntilItIsMovedOrRecorded) {
   EXPECT_EQ(answers[2].outcome, Outcome::kOk);
 }
 
+TEST_F(HlsViewing, AFilmThatNoServerCanMendEndsTheViewingWithAReason) {
+  EXPECT_EQ(fetch(0, 10), Outcome::kOk);
+  outage = true;
+  viewing.hear_of_copies(now, false);
+  const auto request = leave_open(10, 0);
+  run(15s);
+  viewing.hear_of_copies(now, true);
+  EXPECT_FALSE(closed);
+  run(6s);
+  viewing.hear_of_copies(now, true);
+  EXPECT_EQ(closed, box::CloseReason::kSuspended);
+  EXPECT_THAT(get({Resource::Kind::kSegment, 0, 11}).value().text, HasSubstr("whole copy"));
+}
+
 TEST_F(HlsViewing, AnOutageIsWaitedOut) {
   EXPECT_EQ(fetch(0, 10), Outcome::kOk);
   outage = true;

@@ -10,6 +10,7 @@
 
 #include "client/gateway/attachments.h"
 #include "client/gateway/hls/cmaf.h"
+#include "client/gateway/hls/refusals.h"
 #include "client/gateway/hls/sessions.h"
 #include "client/settop/remote.h"
 #include "protocol/auth/grant.h"
@@ -210,6 +211,13 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
                            .site = is_dash ? site_of(request, channel) : ""};
   if (asked.head_only && !services.hls.is_under_way(order.pass)) {
     co_return head_with_no_viewing(order, *resource, services);
+  }
+  // An admission would take the screen from the film that it is playing.
+  if (const auto title = in_folder ? std::nullopt : order.find_title(services.library);
+      title && resource->form.is_mp4()) {
+    if (auto refusal = hls::refusal_of(*resource, *title)) {
+      co_return to_response(*resource, std::move(*refusal));
+    }
   }
   if (resource->is_of_pictures() && in_folder &&
       services.library.has_lost(auth::Grant::read(order.pass.grant).value_or(auth::Grant{}).title,
