@@ -36,6 +36,22 @@ An opening names no gap, so one that a busy node sent no film broke `silence`. I
 
 `FiniteCpus.NearlyFullServersGet*`, `Hub.ALateNodeThatIsFull*`, `Arrears.*`, `Rationing.DropsTheOverdue*`, `ReadAheadTest.KeepsABlockFor*` and `LateCluster.AnOpeningThatABusyNode*`.
 
+## Run
+
+On 32 cores, with five or six small cases at a time. Only the last run of the lone node, the three of 1,600 to 1,750 viewers, and the ramps had every fix in its final form.
+
+| Case | Result |
+|---|---|
+| A lone node loses its core in a storm, five times | No gap from 15 s on, with 3,200 to 5,350 viewers. Controls waited for up to 35 s |
+| Servers of 1,350 viewers lose their core, once | No gap from 10 s on |
+| The same on a shared machine, with 1,860 viewers on about 80% of the core, once | No gap from 9 s on. Newcomers then filled the core, and gaps began again |
+| Servers of 1,600 to 1,750 viewers, three times, and of over 2,000, twice | 25 to 55% of frames were gaps from 15 s on: **not cured**. In the two that we looked into, the core was full before the spell |
+| Friday's ramp on 12 cores, twice, side by side | 32,000 viewers each. One had brief stalls and gaps. **The other lost 1.1 million frames**, and broke `silence` and `order`. It was not traced |
+| 70,000 viewers, stopped for 1 s and for 5 s, once | 300,000 and 940,000 frames in gaps, and 2 and 56,000 from 15 s on. Before these fixes, 3.2 million and 897,000, and 138,000 and 301,000 |
+| largest-node, once, before these fixes | 17,106 viewers, and every promise kept |
+
+Each server judges only its own threads, so four that share a core admit more than it can carry. After the stops, the violations of `order` were scans that ran slow, and that of `budget` was a server that sent 0.3% too much in one second.
+
 ## Cost
 
 A late server keeps blocks in memory for up to a second longer. A link's frame has one more field, which older nodes pass over.
