@@ -115,12 +115,12 @@ TEST_F(FiniteCpus, ExpectedToFailNearlyFullServersRecoverSoonAfterASlowSpell) {
                           "gap_frames");
 }
 
-// Each server has a crowd of streams, and about a tenth of its time to spare.
+// Each server has a crowd of streams, and little time to spare.
 TEST_F(FiniteCpus, NearlyFullServersGetTheirViewersBackSoonAfterASlowSpell) {
   for (const char* server : {"server:0", "server:1", "server:2"}) {
     faults_ +=
-        fmt::format("{{ at_s = 20, target = '{}', kind = 'slow-cpu', speed = 0.09 }},", server);
-    strike(server, "kind = 'slow-cpu', speed = 0.015, for_s = 5");
+        fmt::format("{{ at_s = 20, target = '{}', kind = 'slow-cpu', speed = 0.08 }},", server);
+    strike(server, "kind = 'slow-cpu', speed = 0.013, for_s = 5");
   }
   run({"cluster.access_nodes=1", "cluster.cpu_speed=0.2", "cluster.access_streams=1400",
        "cluster.synch_buffer_s=4000", "audience.0.viewers=450"});

@@ -73,7 +73,9 @@ TEST(Rationing, DropsTheOverdueFilmOfARideThatHasEnded) {
   watch(plant, 1, {1});
   plant.run(3s);
   plant.sender.close(plant.now, StreamId{1});
-  plant.run(6s);
+  plant.run(1500ms);
+  plant.absent = {};
+  plant.run(2s);
   EXPECT_EQ(plant.boxes[1].whole_at.rbegin()->first, 3);
 }
 
