@@ -390,6 +390,13 @@ TEST(Continuity, TakesNoLossFromALeapThatAPacketWithNoPayloadDeclares) {
   EXPECT_EQ(pass_all(packets).second, Loss::kNone);
 }
 
+TEST(Continuity, TakesNoLossFromACopyThatEndsWithAPicturesData) {
+  const std::vector<Bytes> sent = padded_pictures(5, 60);
+  std::vector<Bytes> packets = sent;
+  packets.insert(packets.begin() + 70, &sent[63], &sent[70]);
+  EXPECT_TRUE(pass_all(packets) == pass_all(sent));
+}
+
 TEST(Continuity, DropsACopyThatComesAmidFiller) {
   const std::vector<Bytes> sent = padded_pictures(5, 60);
   for (int first = 59; first < 70; ++first) {

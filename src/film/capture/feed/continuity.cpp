@@ -60,6 +60,8 @@ void Continuity::pass(ByteView packet, std::int64_t origin, Bytes& out) {
 
 // `surplus` is how far its counter is behind the count.
 void Continuity::weigh_a_repeat(ByteView packet, int surplus) {
+  // A picture begins only once, so the filler before this was part of the same copy.
+  if (ts::begins_unit(packet)) stray_filler_ = 0;
   if (is_filler(packet)) {
     const bool follows_data =
         doubtful_.empty() && !unit_.empty() && !is_filler(ByteView(unit_).last(ts::kPacketBytes));
