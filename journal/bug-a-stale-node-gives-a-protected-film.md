@@ -5,9 +5,9 @@ though its peer knew. With a lone node that was cut from the store, the command 
 
 **Cause.** Of two nodes that were out of touch, a box preferred one only if their refusals differed. And the command asked no node.
 
-**Fix.** The box believes the node that takes the film for protected, which then refuses it. The command waits for every access node, as `subscriber block` does, names those that have not heard, and exits 1 unless they are stopped.
+**Fix.** The box believes the node that takes the film for protected, which then refuses it. The command waits for every access node, as `subscriber block` does, and names those that have not heard. At first it also exited 1, which broke an earlier tester's script that protects a film beside a cut node. It exits 0, as in 4.0.0.
 
-**Test.** `Field.ANodeThatMissedAFilmsProtection*` and `test_protect_fails_while_an_access_node_has_not_heard_of_it`.
+**Test.** `Field.ANodeThatMissedAFilmsProtection*` and `test_protect_names_an_access_node_that_has_not_heard_of_it`.
 
 **Cost.** While the store is down, one node that missed an `unprotect` can keep apps from that film.
 

@@ -6,7 +6,11 @@ The testers and those who mended the bugs were models. [The page of known issues
 
 - [A decoder that crashed would end the whole ingest](bug-a-crash-ends-every-ingest.md)
 - [A player that could not resume replaced a later place](bug-a-player-that-cannot-resume-loses-the-place.md)
+- [A refused `cmaf.m3u8` stopped the screen's other film](bug-a-refused-playlist-stops-another-film.md)
+- [A run of lost blocks hung an HLS or DASH player](bug-a-run-of-lost-blocks-hangs-a-player.md)
 - [A gateway with fewer cores than it counted took a rush](bug-a-rush-on-too-few-cores.md)
+- [A node that missed `titles protect` gave the film in the clear](bug-a-stale-node-gives-a-protected-film.md)
+- [On a full node, a short seek back got a slate for film that was whole](bug-a-waiting-seek-gets-a-slate.md)
 - [After a restore or an expiry, saves were acknowledged and dropped](bug-acknowledged-but-not-stored-after-a-restore.md)
 - [The admin password crossed the network in the clear](bug-admin-password-in-the-clear.md)
 - [A node that its processors limit is slow to adopt a whole peer](bug-adopting-a-whole-peer-is-slow.md)
@@ -50,6 +54,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [A damaged branch page escaped the audit](bug-damaged-branch-page-escapes-the-audit.md)
 - [Copies that had every byte between them did not mend](bug-damaged-copies-do-not-mend.md)
 - [A damaged member acknowledged saves that only it had made](bug-damaged-member-acknowledges-alone.md)
+- [DASH lost frames at the old end of an extended recording](bug-dash-at-a-moved-end.md)
 - [A box that dies with its node keeps its screen for ten minutes](bug-dead-box-keeps-its-seat.md)
 - [When a drive died, its node went on believing that it held the film](bug-dead-drive-leaves-phantom-film.md)
 - [Eight stopped tabs locked a household out](bug-dead-players-lock-a-household-out.md)

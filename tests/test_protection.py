@@ -380,11 +380,11 @@ def test_a_paused_viewing_goes_on_under_the_protection_that_it_began_with(cluste
         assert before[0] == 200 and manifest.get(segment) == before
 
 
-def test_protect_fails_while_an_access_node_has_not_heard_of_it(cluster, tmp_path):
+def test_protect_names_an_access_node_that_has_not_heard_of_it(cluster, tmp_path):
     cluster.kvod("ingest", make_small_film(tmp_path / "unheard.mp4", 3))
     cluster.signal("access:0", signal.SIGSTOP)
     try:
-        done = cluster.kvod("titles", "protect", "unheard", expect=1)
+        done = cluster.kvod("titles", "protect", "unheard")
     finally:
         cluster.signal("access:0", signal.SIGCONT)
     assert "has not reached access:0, which" in done.stderr

@@ -302,16 +302,13 @@ void show_titles(const cluster::Cluster& cluster, store::Catalog& catalog,
           : print_table(listed, reports);
 }
 
-// Returns what the command fails with, if anything.
-std::vector<std::string> spread_protection(const cluster::Cluster& cluster, TitleId title) {
-  const auto [unreached, holds] = upkeep::await_protection(cluster, title);
-  const std::string words = fmt::format(
-      "the protection is stored, but has not reached {}, which can give the film in the clear "
-      "until it has read the store",
-      fmt::join(unreached, ", "));
-  if (!holds) return {words};
-  if (!unreached.empty()) fmt::print(stderr, "kvod: {}\n", words);
-  return {};
+void warn_of_nodes_that_lack_protection(const cluster::Cluster& cluster, TitleId title) {
+  const std::vector<std::string> unreached = upkeep::await_protection(cluster, title);
+  if (unreached.empty()) return;
+  fmt::print(stderr,
+             "kvod: the protection is stored, but has not reached {}, which can give the film in "
+             "the clear until it has read the store\n",
+             fmt::join(unreached, ", "));
 }
 
 }  // namespace
@@ -390,7 +387,7 @@ void add_titles(CLI::App& app) {
       refusals = std::move(done.refusals);
     }
     if ((*protect || *guide) && changed->front().protection) {
-      refusals = spread_protection(cluster, changed->front().id);
+      warn_of_nodes_that_lack_protection(cluster, changed->front().id);
     }
     show_titles(cluster, catalog, changed, purge->parsed(), json->count() > 0);
     for (const std::string& refusal : refusals) fmt::print(stderr, "kvod: {}\n", refusal);

@@ -54,9 +54,8 @@ Reach await_block(const cluster::Cluster& cluster, SubscriberId subscriber) {
           std::ranges::all_of(unreached, has_a_peer_that_knows) || possibly_running(nodes).empty()};
 }
 
-Reach await_protection(const cluster::Cluster& cluster, TitleId title) {
-  const auto unreached = await_flag(cluster, "/protection", "title", raw(title), "protected");
-  return {names_of(unreached), possibly_running(unreached).empty()};
+std::vector<std::string> await_protection(const cluster::Cluster& cluster, TitleId title) {
+  return names_of(await_flag(cluster, "/protection", "title", raw(title), "protected"));
 }
 
 }  // namespace kvod::upkeep

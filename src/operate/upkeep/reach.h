@@ -19,8 +19,7 @@ struct Reach {
 // they start.
 Reach await_block(const cluster::Cluster& cluster, SubscriberId subscriber);
 
-// The same for a title's protection. One node can give the key away, so it holds only if every node
-// that may be running has heard.
-Reach await_protection(const cluster::Cluster& cluster, TitleId title);
+// The same for a title's protection. Returns the nodes that have not heard.
+std::vector<std::string> await_protection(const cluster::Cluster& cluster, TitleId title);
 
 }  // namespace kvod::upkeep
