@@ -7,7 +7,10 @@ A minute later 27 still had a frozen picture, though only 47 streams were leased
 A play was judged by reservations, so it waited until somebody left.
 
 **Fix.** A control that ends a still picture is judged by the leases, and the shares of those who are still paused, once the reservations are full.
-Reservations can so pass the budget. While they do, a control that reserves no more is held if it would take the leases over.
+Reservations can so pass the budget. While they do, every control is judged in that way.
+
+**The first cure** judged only still pictures so, and a second model found two bugs in that. Jumps that reserved no more took the streams of paused viewers, who then could not play.
+Jumps that did reserve more waited over 40 s, with 23 of 70 streams leased. `OnceOverbookedGivesJumpsWhatIsFreeButNoPausedViewersStream` is their test, though only the first of them makes it fail on that cure.
 
 **Test.** `KeptRoomInAWideStreet.LetsACrowdThatHasPausedPlayAgainIfItsStreamsFit`, which fails without the fix. Its first form had no newcomers, and passed either way.
 

@@ -6,7 +6,7 @@ Found by a model, which traced one failure of `test_with_no_display_it_fails_and
 Its main thread waits in `mp_shutdown_clients`, and the thread of our link spins in `poll`. SIGTERM does not end it. The outlet waited for the player's end with no limit, in two places.
 
 **Fix.** A player that has stopped reading, or has been told to quit, gets 5 s and is then killed. The first counts as the player's failure.
-A player that is showing the last frames of a film is still waited for, since its viewer may have paused it.
+A player that is showing the last frames of a film is still waited for, since its viewer may have paused it. So one that hangs just then is not ended, as a second model showed with a stand-in.
 
 **Test.** `test_a_player_that_hangs_as_it_ends_is_killed`. Both cases fail without the fix.
 

@@ -89,6 +89,20 @@ class KeptRoomInAWideStreet : public KeptRoom {
     }
   }
 
+  // Loners fill the street during a crowd's interval.
+  void overbook() {
+    gather_crowd();
+    for (Home& home : homes) home.box.pause(now);
+    run(20s);
+    const std::size_t crowd = homes.size();
+    fill_with("film");
+    for (Home& home : homes | std::views::take(crowd)) {
+      home.box.play(now);
+      run(1100ms);
+    }
+    run(5s);
+  }
+
   void run_without_multicast(Duration length) {
     for (const Time until = now + length; now < until; run(1ms)) {
       for (Home& home : homes) home.groups.clear();
@@ -120,21 +134,29 @@ TEST_F(KeptRoomInAWideStreet, IsNotGivenToACrowdThatHasLostItsMulticast) {
 }
 
 TEST_F(KeptRoomInAWideStreet, LetsACrowdThatHasPausedPlayAgainIfItsStreamsFit) {
-  gather_crowd();
-  for (Home& home : homes) home.box.pause(now);
-  run(20s);
-  const std::size_t crowd = homes.size();
-  fill_with("film");
-  for (Home& home : homes | std::views::take(crowd)) {
-    home.box.play(now);
-    run(1100ms);
-  }
-  run(5s);
+  overbook();
   for (const Home& home : homes) {
     if (home.refusal) continue;
     EXPECT_GT(home.frames.back().first, now - 1s);
     EXPECT_TRUE(home.unharmed());
   }
+}
+
+TEST_F(KeptRoomInAWideStreet, OnceOverbookedGivesJumpsWhatIsFreeButNoPausedViewersStream) {
+  overbook();
+  auto loners = homes | std::views::drop(70) |
+                std::views::filter([](const Home& home) { return !home.refusal; });
+  for (Home& home : loners) home.box.pause(now);
+  run(20s);
+  for (FrameIndex count = 0; count < 70; ++count) {
+    homes[count].box.jump(now, 10'000 + 600 * count);
+    run(300ms);
+  }
+  run(5s);
+  for (int count = 0; count < 10; ++count) EXPECT_GE(homes[count].frames.back().second, 10'000);
+  for (Home& home : loners) home.box.play(now);
+  run(20s);
+  for (const Home& home : loners) EXPECT_GT(home.frames.back().first, now - 1s);
 }
 
 TEST_F(KeptRoomInAWideStreet, ExpectedToFailAnswersToBoxesThatWaitFitTheLinksMargin) {

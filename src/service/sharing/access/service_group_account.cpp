@@ -130,13 +130,16 @@ auto ServiceGroupAccount::judge(const Share& before, const Share& after, Priorit
   // Viewers who are seconds apart reserve a stream each, though they share. A still picture must
   // not wait for that, so the reservations may pass the budget, and the leases are then what
   // counts.
-  const bool is_overbooked = priority == Priority::kControl && slack(after, priority) < Rate{};
+  const bool stands_still = picture == Picture::kStandsStill;
+  const bool is_overbooked =
+      priority == Priority::kControl && slack(stands_still ? after : before, priority) < Rate{};
   const auto room = [&](const Share& own) {
-    return is_overbooked && picture == Picture::kStandsStill ? unused(own) : slack(own, priority);
+    return is_overbooked ? unused(own) : slack(own, priority);
   };
-  if (slack(before, priority) - slack(after, priority) < kNothing) {
-    const bool overfills = after.leased > before.leased + kNothing && unleased(after) < Rate{};
-    return is_overbooked && overfills ? Verdict::kFull : Verdict::kFits;
+  // A paused viewer's share leaves out its repair, so one with a reservation may use some headroom.
+  if (is_overbooked && stands_still && after.booked < before.booked + kNothing &&
+      unleased(after) >= Rate{}) {
+    return Verdict::kFits;
   }
   const Rate left = room(after);
   const Rate needed = room(before) - left;
