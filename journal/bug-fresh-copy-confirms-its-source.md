@@ -13,4 +13,6 @@ Refusing every unchecked member would be simpler, but would also hold up saves w
 
 **What it leaves.** A copy that matches its source, while the third member cannot be asked, is called sound. That takes damage, a copy and a third member's absence at once.
 
+**A cure that was taken back.** Such a copy stayed unchecked, and a damaged copy no longer let its source be believed alone. Both were needed, and then the case passed three runs of three. But two of 75 tests of members failed, in one run: `Copy.OfADamagedLeader*`, in which a member tried to catch up without end, and `WrongDisk.TakesASnapshot*`. The causes were not traced. `OneBadMember.ExpectedToFail*` shows the bug.
+
 **Test.** `OneBadMember.IsNotConfirmedByItsCopyBeforeThatHasBeenChecked`.

@@ -8,4 +8,6 @@ Found by a model that read 4.0.0's changelog. A corrected master in HEVC took an
 
 **Cost.** Such a master is now encoded where it was copied. `--codec any` is new, since neither other value could ask for H.264 in more than one stream. The refusal comes only after the asset is made.
 
-**Tests.** `NewMaster.*`.
+A model that tested this found that a master which returned revived its old `--codec hevc`. Now only `h264` is kept.
+
+**Tests.** `NewMaster.*`, `Decisions.AMasterThatReturns*`.

@@ -366,6 +366,8 @@ def test_a_master_of_another_length_moves_places_only_as_it_is_told(cluster, tmp
     cluster.kvod("ingest", make_small_film(tmp_path / "longer.mp4", 40), *replace[2:],
                  "--places", "keep")
     assert place() == before + 50
+    cluster.kvod(*replace)
+    assert place() == before + 50
     cluster.kvod("titles", "retire", TITLE)
     cluster.kvod("titles", "unretire", first["id"])
     assert place() == before

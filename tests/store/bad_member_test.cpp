@@ -1,4 +1,5 @@
 // One member that is damaged or hangs, and whose guard has not found that out by itself.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
@@ -168,6 +169,21 @@ TEST_F(OneBadMember, IsNotConfirmedByItsCopyBeforeThatHasBeenChecked) {
   ASSERT_NE(held_by(1, key_), value_);
   flip_last_byte_of(store_.database(0), stored_value_);
   EXPECT_EQ(client.read(key_).value().value, value_);
+}
+
+TEST_F(OneBadMember, ExpectedToFailIsNotConfirmedByItsCopyWhileTheThirdIsAway) {
+  store(key_, value_);
+  store_.kill(2);
+  store_.leader();
+  store_.stop(1);
+  const fs::path copy = store_.scratch("db");
+  fs::copy_file(store_.database(1), copy);
+  fs::rename(copy, store_.database(1));
+  for (const std::size_t member : {0, 1}) flip_last_byte_of(store_.database(member), stored_value_);
+  store_.start(1);
+  ASSERT_NE(held_by(1, key_), value_);
+  const bool is_right = client_.read(key_).value().value == value_;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right), "is_right");
 }
 
 // To the others, a machine that resumes a snapshot of its memory is an etcd that has forgotten what

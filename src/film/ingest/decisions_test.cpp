@@ -356,6 +356,24 @@ TEST_F(Decisions, OnlyACommandWithTheFilmsIdMendsItsPlaces) {
   EXPECT_EQ(give(-12, ""), mended);
 }
 
+TEST_F(Decisions, AMasterThatReturnsHasNoOldLeaveToLosePlayers) {
+  ingest({"a", 1}, {.choices = {.codec = VideoCodec::kHevc}});
+  ingest({"a", 2}, {.replace = true});
+  const Film film = ingest({"a", 1}, {.replace = true, .id = "a"}).film;
+  EXPECT_FALSE(film.latest().provenance.value().options.decides_codec());
+}
+
+TEST_F(Decisions, ExpectedToFailARollbackOutlastsAMendOfPlaces) {
+  ingest({"a", 1});
+  const Film wrong = ingest({"a", 2}, {.replace = true, .choices = {.places = -2}}).film;
+  const Options remake{.replace = true, .choices = {.scan = 1}};
+  ingest({"a", 2}, remake);
+  roll_back(wrong.key, wrong.current.value);
+  ingest({"a", 2}, {.replace = true, .id = "a", .choices = {.places = 2}});
+  const Film film = ingest({"a", 2}, remake).film;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(film.latest().provenance.value().options.scan), "scan");
+}
+
 TEST_F(Decisions, TheBasisOfPlacesOutlastsThePurgeOfItsEdition) {
   const FilmKey key = ingest({"a", 1}).film.key;
   const TitleId cut = ingest({"a", 2}, {.replace = true}).film.current.value;

@@ -193,11 +193,13 @@ class Job {
       return {old.place_shift - before + frames(shift), old.place_basis};
     }
     if (shift) return {old.place_shift + frames(shift), old.place_basis};
+    // An earlier edition of this master may have a shift that has since been mended.
+    const store::Edition* last = nullptr;
     for (const auto& [id, edition] : film.editions) {
-      if (edition.is_from(submission_.master) && edition.place_basis == old.place_basis) {
-        return {edition.place_shift, old.place_basis};
-      }
+      if (!edition.is_from(submission_.master) || edition.place_basis != old.place_basis) continue;
+      if (last == nullptr || edition.replaced_at > last->replaced_at) last = &edition;
     }
+    if (last != nullptr) return {last->place_shift, old.place_basis};
     if (std::abs(length - old.timeline.length()) <= tolerance) {
       return {old.place_shift, old.place_basis};
     }

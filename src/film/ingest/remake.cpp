@@ -33,6 +33,9 @@ MasterOptions options_for_another(store::MasterHash master, const store::Film& f
     options = edition.provenance->options;
     newest = edition.replaced_at;
   }
+  // Leave to lose players was given for the audience that the film had then.
+  if (options.codec != VideoCodec::kH264) options.codec.reset();
+  options.any_codec = false;
   return present.codec == VideoCodec::kH264 ? overlaid(options, {.codec = present.codec}) : options;
 }
 
