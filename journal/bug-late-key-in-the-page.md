@@ -6,12 +6,13 @@
 
 **Cause.** A key counted from its arrival, as proof that the viewer was at that screen.
 
-**Fix.** The page stamps each message with its own clock, and `Transit` works out how long that was held up. A late key is obeyed, but what follows counts only for its own screen until the next key.
-A pause is late after 2.5 s, and any other key after 10 s.
+**Fix.** The page stamps each message with its own clock, and `Transit` works out how long that was held up. A pause that is 2.5 s late is obeyed, but what follows counts only for its own screen until the next key.
 
-**Why two limits.** To doubt a pause loses the household a few seconds. To doubt a seek loses it all that is watched afterwards, if the viewer then leaves without a word, and a mobile line often holds a key up for 3 s.
+**Why only a pause.** To doubt a pause loses the household a few seconds. To doubt a seek loses it all that is watched afterwards, if the viewer then leaves without a word, and a mobile line often holds a key up for 3 s.
 The silence before a key would not do in place of stamps, since a paused page is silent too.
 
-**What remains.** A seek that waited under 10 s counts, like other [play after a short outage](../docs/known-issues.md).
+**My first cure also doubted any key that was 10 s late.** A model that tested it pressed Play in a freeze of 12 s, with no other screen in use, and watched to the end. None of that counted for the household. That takes less than the old bug, so I undid it.
+
+**What remains.** A late seek or Play counts from its arrival. To do better, the store would have to compare the key's date with the other screens' places.
 
 **Tests.** `LateKey.*`, `Transit.*`.

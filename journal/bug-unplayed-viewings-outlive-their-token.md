@@ -16,3 +16,6 @@ Where only a grant could admit a screen, one that the store has never heard of c
 **Tests.** `Viewing.ThatNeverPlayedEndsAtItsCloseOrSoonAfterAndLeavesNoRecord`, `APlayerThatTakesOnlyKeyFramesIsOnRecord`.
 
 **A new bug.** This fix caused [another](bug-played-viewing-lapsed-after-an-outage.md).
+
+**Still open.** A session that reopens a viewing stores its grant at once, so a second look at each film gathers grants (`Viewing.ExpectedToFail*`).
+I had `Playback` wait for a sign of play there too. That cured the test and broke no unit test, but `test_viewings.py` has not been run to its end with it, so it is not in.

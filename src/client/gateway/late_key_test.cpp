@@ -55,11 +55,11 @@ class LateKey : public box::test::Household {
 };
 
 TEST_F(LateKey, ThatPausesUndoesNothing) { EXPECT_GE(resume_after({Button::kPause}, 4s), 20'000); }
-TEST_F(LateKey, ThatJumpsUndoesNothingAfterALongOutage) {
-  EXPECT_GE(resume_after({Button::kJump, 5000}, 12s), 20'000);
+TEST_F(LateKey, ThatPlaysLetsWhatIsThenWatchedCount) {
+  EXPECT_LT(resume_after({Button::kPlay}, 12s), 1000);
 }
-TEST_F(LateKey, ExpectedToFailThatJumpsUndoesNothingAfterAShortOutage) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(resume_after({Button::kJump, 5000}, 6s), 20'000), "resume");
+TEST_F(LateKey, ExpectedToFailThatJumpsUndoesNothing) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(resume_after({Button::kJump, 5000}, 12s), 20'000), "resume");
 }
 TEST_F(LateKey, CountsIfItWasOnlyALittleLate) {
   EXPECT_LT(resume_after({Button::kPause}, 1s), 500);

@@ -23,8 +23,8 @@ constexpr Duration kLongAgo = 1h;
 // To doubt a pause costs the household a few seconds at most. To doubt a key that sets the picture
 // moving can cost it all that is watched until the next one.
 void PlayerSession::press(settop::Press key, Duration delay) {
-  const Duration late = key.button == settop::Press::Button::kPause ? kLongestLag : kLongOutage;
-  deck_.call(delay >= late ? box::Keys::kLate : box::Keys::kFresh);
+  const bool is_doubted = key.button == settop::Press::Button::kPause && delay >= kLongestLag;
+  deck_.call(is_doubted ? box::Keys::kLate : box::Keys::kFresh);
   deck_.press(key);
 }
 
