@@ -63,10 +63,12 @@ def order(cluster: Cluster, url: str, *flags: object, name: str = TITLE) -> None
     wait_until(lambda: all(name in figures(cluster, number, "blocks") for number in (0, 1)))
 
 
-def extend(cluster: Cluster) -> bool:
+def extend(cluster: Cluster, ends_after: float) -> bool:
     """By ten minutes. False if the order was too near its end by the time that the command ran."""
     done = cluster.kvod("capture", "extend", TITLE, 600, expect=None)
-    assert done.returncode == 0 or re.search("too late|nothing called", done.stderr), done.stderr
+    if done.returncode != 0:
+        assert re.search("too late|nothing called", done.stderr), done.stderr
+        assert time.monotonic() > ends_after - 10, "it was refused with over 10 s to go"
     return done.returncode == 0
 
 
@@ -74,10 +76,11 @@ def order_and_extend(cluster: Cluster, url: str, left_s: int,
                      between: Callable[[], object] = lambda: None) -> None:
     """Returns when the end that the order had at first is at most `left_s` away."""
     for length in left_s, 4 * left_s, 16 * left_s:
+        ends_after = time.monotonic() + length
         order(cluster, url, "--for", length)
         ends_by = time.monotonic() + length
         between()
-        if extend(cluster):
+        if extend(cluster, ends_after):
             return time.sleep(max(0, ends_by - left_s - time.monotonic()))
         cluster.kvod("capture", "stop", TITLE)
         wait_until(lambda: not any(figures(cluster, number, "blocks") for number in (0, 1)))

@@ -45,12 +45,13 @@ def extend_behind_a_recorders_back(folder, length):
     film = make_feed(folder, length + 5, CLOSED_GROUPS)
     with Walled(folder, "--recorders", 2) as cluster:
         url = f"udp://{free_group(cluster)}"
+        ends_after = time.monotonic() + length
         order(cluster, url, "--for", length)
         with on_air(film, url, wraps_after_s=10, under=cluster.enter) as sender:
             wait_until(lambda: listed(cluster))
             cluster.drop(*(f"ip saddr {cluster.ip('recorder:1')} ip daddr {cluster.ip(member)}"
                            for member in MEMBERS))
-            if not extend(cluster):
+            if not extend(cluster, ends_after):
                 return False
             wait_until(lambda: frames_stored(cluster) > (length + 1) * FPS)
             cluster.drop()
