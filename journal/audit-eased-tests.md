@@ -67,3 +67,14 @@ Saves took seconds in these runs, which would explain all but `forget` and `unbl
 | The store's tests were given 5 s for a probe, while ingest kept 0.5 s | Ingest waits 3 s. That has no test of its own |
 
 The marks that followed their seeds, the address build's omissions and `run` with a full buffer are still to be answered.
+
+## Changes to tests since 4.0.0
+
+A model that had written none of them found four to question.
+
+| Change | Answer |
+|---|---|
+| The tests of `capture extend` ordered again at any refusal | They do so only if the order really had under 10 s to go |
+| The simulated store gave a node's saves of grants a random stream of their own, since a shared one turned pinned seeds of `wiped-lone-server` both ways | That keeps those seeds' luck, so we compared 100 fresh ones: 5 fail before the change, and 6 after |
+| `LateKey`'s test of a late jump passed for half an hour, and is expected to fail again | Its cure caused a worse bug, and was undone |
+| dash.js retries its manifest in every test | The manual now advises that |

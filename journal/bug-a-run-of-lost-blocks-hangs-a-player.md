@@ -33,3 +33,9 @@ I took this for the same bug, and it still hung after that cure. Each server wit
 The gateway now remembers which servers last had each film. If they all run, and for 20 s none has it, a viewing that waits ends with 503 and that reason.
 It ends whole, because FFmpeg would skip from one refused segment to the next. The tests are `Library.TellsARuinedFilm*` and `HlsViewing.AFilmThatNoServerCanMend*`.
 A gateway that starts after the loss does not know who had the film, so its players still wait.
+
+## The cure gave slates for a recording that was only late
+
+A model that tested it held up both recorders for 14 s. HLS and DASH viewers at the edge got 30 s of slates for film that was whole.
+The cure had assumed that a node grants a start only where a server has the film, which is untrue of a live edition. There, a block is now given up only if later film has come.
+So a long run of lost blocks in a live edition still makes a player wait. The test is `HlsGaps.ARecordingThatIsStoredLateCostsNoFilm`.

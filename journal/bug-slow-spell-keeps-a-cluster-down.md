@@ -55,3 +55,6 @@ Each server judges only its own threads, so four that share a core admit more th
 ## Cost
 
 A late server keeps blocks in memory for up to a second longer. A link's frame has one more field, which older nodes pass over.
+
+Two more runs had all of these cures, on hosts that took up to 7 cores away. largest-node had 616,000 frames in gaps, nearly all after that began; one run before the cures had kept every promise.
+hub-of-two-storm held 8,735 viewers, had 22,576 frames in gaps, and broke `resume` once.

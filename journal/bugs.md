@@ -463,3 +463,24 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [A viewing that never played outlived its token](bug-unplayed-viewings-outlive-their-token.md)
 - [The upgrade published a redelivered film again](bug-upgrade-republished-a-redelivered-film.md)
 - [One wrong clock at a cold start lost a viewing record](bug-wrong-clock-lost-a-record.md)
+- [A held order outweighed too much](bug-a-held-order-outweighed-too-much.md)
+- [Answers to waiting boxes flood a service group that has lost multicast](bug-answers-flood-a-street-without-multicast.md)
+- [A machine that damaged packets kept its viewers](bug-damaged-packets-count-against-nobody.md)
+- [Filler hid a loss](bug-filler-hid-a-loss.md)
+- [A filtered multiplex was missed](bug-filtered-multiplex-was-missed.md)
+- [A film took the title and id of the next film's sidecar](bug-first-sidecar-retitled-a-film.md)
+- [A recorder that was held up lost the sound](bug-held-up-recorder-lost-the-sound.md)
+- [Room that was kept for a screen was given to others](bug-kept-room-was-given-away.md)
+- [A movie that came before its sidecar went on view](bug-movie-ahead-of-its-sidecar.md)
+- [A new master closed its film to players](bug-new-master-closed-a-film.md)
+- [Paused viewers of a crowd could not play again, in a half-empty service group](bug-paused-crowd-cannot-play-again.md)
+- [A recording kept its key after a leak](bug-recording-kept-its-key.md)
+- [Repeats and trials undid decisions about protection](bug-repeats-undid-protection.md)
+- [A recorder that had restarted wrote slates too soon](bug-restarted-recorder-wrote-slates-too-soon.md)
+- [Splices put a title behind the air](bug-splices-put-a-title-behind-the-air.md)
+- [`status` passed while a title was lost, and miscounted flash](bug-status-passed-with-a-title-lost.md)
+- [Three faults of the gateway's new cures](bug-taking-a-viewing-up.md)
+- [An unpin just after a restore was undone](bug-unpin-after-a-restore-was-undone.md)
+- [Untagged sound outran the listener](bug-untagged-sound-outran-the-listener.md)
+- [`kvod watch` waited for ever for a player that had hung](bug-watch-waits-for-a-hung-player.md)
+- [A wrong `--places` could not be mended](bug-wrong-shift-could-not-be-mended.md)

@@ -79,6 +79,20 @@ TEST_F(HlsGaps, ALineThatBringsNoFilmDoesNotCarryThePlaceFarOff) {
   EXPECT_TRUE(reaches(50, 15s));
 }
 
+TEST_F(HlsGaps, ARecordingThatIsStoredLateCostsNoFilm) {
+  Title programme = *directory.find("film");
+  programme.timeline.extent.live_since = to_date(1);
+  directory.put(programme);
+  run(20s);
+  lose(20, kTimeline.blocks());
+  open_at(0);
+  EXPECT_TRUE(reaches(5, 10s));
+  EXPECT_FALSE(reaches(12, 18s));
+  lose(0, 0);
+  EXPECT_TRUE(reaches(15, 15s));
+  EXPECT_THAT(player.slates, IsEmpty());
+}
+
 TEST_F(HlsGaps, AnOutageOfEveryServerCostsNoFilm) {
   open_at(0);
   EXPECT_TRUE(reaches(5, 7s));

@@ -54,7 +54,8 @@ void Steering::passed_over(Time now, FrameIndex first, FrameIndex count) {
 }
 
 // A node grants no start while it has no server for it, or no room. So this is no outage, unless
-// one began just then, which a second failure rules out.
+// one began just then, which a second failure rules out. But it grants one at a recording's block
+// that has yet to be stored, so only later film shows such a block to be lost.
 void Steering::failed_to_start(Time now, FrameIndex frame) {
   BlockIndex block = timeline_.block_of(frame);
   if (block != timeline_.block_of(clock_)) return;
@@ -64,7 +65,8 @@ void Steering::failed_to_start(Time now, FrameIndex frame) {
     give_up(now, block, *next);
   } else if (!dry_from_) {
     dry_from_ = block;
-  } else if (timeline_.start_of(block) < timeline_.start_of(*dry_from_) + kLongestGap) {
+  } else if (!timeline_.extent.live_since &&
+             timeline_.start_of(block) < timeline_.start_of(*dry_from_) + kLongestGap) {
     give_up(now, block, block + timeline_.block_from(kTriedAtAStart));
   }
 }
