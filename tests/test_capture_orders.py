@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 from unittest import mock
 
 import pytest
