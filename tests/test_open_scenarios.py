@@ -1,6 +1,7 @@
 """Scenarios and evenings of the swarm, each of which shows a bug that is still there.
 
-A seed with no mark once showed its bug, and must go on passing. That alone proves no cure.
+A seed with no mark once showed its bug, and must go on passing. That alone proves no cure, so a
+marked case that fails only on some seeds passes only if all of `SEEDS` do.
 """
 
 import re
@@ -12,6 +13,7 @@ from harness import ROOT, kvod, report, settings
 HARD = ROOT / "tests" / "scenarios" / "hard"
 OLD_BUGS = ROOT / "tests" / "scenarios" / "old-bugs"
 OPEN = ROOT / "tests" / "scenarios" / "open"
+SEEDS = range(1, 33)
 
 
 def open_bug(reason):
@@ -42,6 +44,12 @@ def scenario(folder, name, seeds, promises, at_worst=None, home=OPEN):
     assert not failed
 
 
+def on_every_seed(folder, name, pinned, promises, home=OPEN):
+    """Tries `SEEDS` too, so that a change which turns the pinned seeds by chance moves no mark."""
+    for seeds in (pinned, *([seed] for seed in SEEDS if seed not in pinned)):
+        scenario(folder, name, seeds, promises, home=home)
+
+
 @open_bug("a full hub keeps its room for a failure")
 @pytest.mark.parametrize("seed", [1, 2])
 def test_no_control_waits_20_seconds_in_a_storm_on_a_full_hub(tmp_path, seed):
@@ -58,23 +66,23 @@ def test_nobody_sees_a_node_die_as_boxes_start(tmp_path):
         assert report(tmp_path)["stalls"] == 0
 
 
-@pytest.mark.parametrize("seed", [
-    pytest.param(850991, marks=open_bug("a box that starts there has no lead")), 870102])
-def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
-    evening(tmp_path, seed, {"isolation"})
+def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path):
+    evening(tmp_path, 870102, {"isolation"})
 
 
 @open_bug("a box that starts there has no lead")
 def test_a_box_that_starts_on_a_narrow_node_does_not_stall(tmp_path):
     scenario(tmp_path, "box-starts-on-a-narrow-node", range(1, 4), {"isolation"}, at_worst=2)
+    on_every_seed(tmp_path, "box-starts-on-a-narrow-node", [850991], {"isolation"})
 
 
-@pytest.mark.parametrize("seeds", [
-    [1, 3, *range(5, 16)],
-    *(pytest.param([seed], marks=open_bug("the link's trials can fail by chance"))
-      for seed in (2, 4))])
-def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path, seeds):
-    scenario(tmp_path, "lone-node-heals-late", seeds, {"isolation", "resume"})
+def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path):
+    scenario(tmp_path, "lone-node-heals-late", [1, 3, *range(5, 16)], {"isolation", "resume"})
+
+
+@open_bug("the link's trials can fail by chance")
+def test_a_lone_node_serves_everybody_soon_after_its_link_heals_on_every_seed(tmp_path):
+    on_every_seed(tmp_path, "lone-node-heals-late", [2, 4], {"isolation", "resume"})
 
 
 @open_bug("each box of a crowd is sent its first film alone")
@@ -88,11 +96,15 @@ def test_a_full_lone_node_serves_a_scattered_crowd_soon_after_it_returns(tmp_pat
              {"isolation", "resume"})
 
 
-@pytest.mark.parametrize("seed", [
-    820282, pytest.param(12, marks=open_bug("its boxes need more streams than it has"))])
-def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns(tmp_path, seed):
-    scenario(tmp_path, "lone-node-came-back-in-two-slow-waves", [seed], {"isolation"},
+def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns(tmp_path):
+    scenario(tmp_path, "lone-node-came-back-in-two-slow-waves", [820282], {"isolation"},
              home=OLD_BUGS)
+
+
+@open_bug("its boxes need more streams than it has")
+def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns_on_every_seed(tmp_path):
+    on_every_seed(tmp_path, "lone-node-came-back-in-two-slow-waves", [12], {"isolation"},
+                  home=OLD_BUGS)
 
 
 @pytest.mark.parametrize("seed", [830150, 830151])
@@ -102,7 +114,7 @@ def test_boxes_that_reboot_just_after_a_server_fails_resume_in_time(tmp_path, se
 
 @open_bug("small servers are full, or nearly")
 def test_small_servers_resume_rebooted_boxes_in_time_on_every_seed(tmp_path):
-    scenario(tmp_path, "boxes-reboot-after-a-server-fails", range(1, 12), {"resume"})
+    on_every_seed(tmp_path, "boxes-reboot-after-a-server-fails", range(1, 12), {"resume"})
 
 
 def test_a_small_synch_buffer_refuses_nobody_while_it_has_a_second_for_each_stream(tmp_path):
@@ -164,7 +176,7 @@ def test_boxes_that_try_a_peer_keep_a_full_service_group_within_its_budget(tmp_p
 
 @open_bug("a start that is repeated waits like a control")
 def test_a_box_whose_first_film_was_lost_has_a_picture_soon_after_the_fault(tmp_path):
-    scenario(tmp_path, "box-is-admitted-as-film-is-lost", [15], {"isolation"})
+    on_every_seed(tmp_path, "box-is-admitted-as-film-is-lost", [15], {"isolation"})
 
 
 @pytest.mark.parametrize("seed", [
@@ -183,10 +195,15 @@ def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, seed, promise
 def test_boxes_resume_in_time_when_one_of_two_small_servers_fails(tmp_path):
     scenario(tmp_path, "one-of-two-small-servers-fails", range(1, 9), {"isolation", "resume"},
              at_worst=7)
+    on_every_seed(tmp_path, "one-of-two-small-servers-fails", [], {"isolation", "resume"})
 
 
-@pytest.mark.parametrize("seed", [
-    890009, 890280, 940193,
-    pytest.param(890132, marks=open_bug("the causes have not been traced"))])
+@pytest.mark.parametrize("seed", [890009, 890280, 940193])
 def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})
+
+
+@open_bug("the causes have not been traced")
+def test_an_evening_with_a_narrowed_link_keeps_its_promises_on_every_seed(tmp_path):
+    scenario(tmp_path, "narrowed-link", [890132], {"isolation"})
+    on_every_seed(tmp_path, "narrowed-link", [], {"isolation", "refusal"})
