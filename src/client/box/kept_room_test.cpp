@@ -77,6 +77,42 @@ TEST_F(KeptRoom, GoesToTheScreensNextFilm) {
   EXPECT_GE(fill_with("film"), 2);
 }
 
+// A box has gone from a large film to a small one with no `close`, and others have taken the room.
+class WayBack : public KeptRoom, public testing::WithParamInterface<std::optional<FrameIndex>> {
+ protected:
+  WayBack() {
+    run(12s);
+    home.box.open(now, "small", 0);
+    run(12s);
+    fill_with("film");
+    run(30s);
+    fill_with("film");
+  }
+
+  Options screen = options(kFirst);
+  Home& home = open(screen, "large", 0);
+};
+
+TEST_P(WayBack, IsJudgedAfterTheFilmBetweenIsClosed) {
+  home.box.close(now);
+  run(2s);
+  home.box.open(now, "large", GetParam());
+  run(3s);
+  EXPECT_EQ(home.refusal, Refusal::kNoRoom);
+}
+
+TEST_P(WayBack, IsJudgedAtANodeThatDidNotServeTheFilmBetween) {
+  home.stopped = true;
+  screen.access_nodes = {nodes[kFirst + 1].address};
+  ++screen.seed;
+  Home& again = homes.emplace_back(*this, screen);
+  again.box.open(now, "large", GetParam());
+  run(3s);
+  EXPECT_EQ(again.refusal, Refusal::kNoRoom);
+}
+
+INSTANTIATE_TEST_SUITE_P(ByResumeOrFrame, WayBack, testing::Values(std::nullopt, FrameIndex{0}));
+
 class KeptRoomInAWideStreet : public KeptRoom {
  protected:
   KeptRoomInAWideStreet() : KeptRoom(60) { block_bytes = 6000; }

@@ -51,7 +51,8 @@ AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller
 AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller& caller,
                                                    const wire::Want& want, const Title& title,
                                                    const Session* live, bool busy) {
-  const std::optional<GrantEvidence> evidence = gather_evidence(now, caller.claim, want, title);
+  const std::optional<GrantEvidence> evidence =
+      gather_evidence(now, caller.claim, want, title, live);
   if (!evidence) return Ignore{};
   const store::Date date = boxes_.date(now);
   const GrantFinding finding =
@@ -132,7 +133,8 @@ const Title* AdmissionControl::new_successor_of(Time now, const Title& title) co
 // asked, which knows whether that has ended, and whether one of a dropped key is genuine.
 std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const auth::Claim& claim,
                                                                const wire::Want& want,
-                                                               const Title& title) {
+                                                               const Title& title,
+                                                               const Session* live) {
   const ScreenId screen = claim.screen_id();
   GrantEvidence evidence{
       .verified = boxes_.signer().verify(want.ticket(), screen, title.edition_id()),
@@ -140,6 +142,7 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   GrantLookup::Search search = search_for(now, claim, title);
   if (const auto& shown = evidence.verified; shown && shown->session == want.session()) {
     // The copy that a resume gets ahead of its admission comes from a reading of this film alone.
+    if (!remembers(now, screen, title.film_key(), live)) search.widen_to(Scope::kEveryFilm);
     if (shown->was_given_to(want.session()) || search.scope == Scope::kThisFilm) return evidence;
   }
   if (awaits_answer(screen)) return std::nullopt;
@@ -153,7 +156,7 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   search.shown = evidence.verified;
   lookup_.ask(now, search, [=, this](Time then, Reply reply, auto found) {
     const std::optional<auth::Grant>& shown = search.shown;
-    if (search.scope == Scope::kEveryFilm) {
+    if (search.scope == Scope::kEveryWitness) {
       // A signature outlasts the viewing's close. So where only a grant can admit the screen,
       // somebody who hears of closes must say that it is open. Until one does, each Want asks
       // again.
@@ -175,7 +178,7 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
 GrantLookup::Search AdmissionControl::search_for(Time now, const auth::Claim& claim,
                                                  const Title& title) const {
   return {claim.screen_id(), title.film_key(), title.id,
-          check_newcomer(now, claim, title) ? Scope::kEveryFilm : Scope::kThisFilm};
+          check_newcomer(now, claim, title) ? Scope::kEveryWitness : Scope::kThisFilm};
 }
 
 void AdmissionControl::check_grant(Time now, const Session& session) {
@@ -206,11 +209,15 @@ bool AdmissionControl::changes_film(Time now, ScreenId screen, TitleId title,
          past->second.film != film_of(title);
 }
 
-bool AdmissionControl::takes_over(Time now, ScreenId screen, FilmKey film, const Session* live) {
+bool AdmissionControl::remembers(Time now, ScreenId screen, FilmKey film,
+                                 const Session* live) const {
   const auto past = past_.find(screen);
-  const bool known =
-      (live != nullptr && live->admitted()) ||
-      (past != past_.end() && now < past->second.admitted_until && past->second.film == film);
+  return (live != nullptr && live->admitted()) ||
+         (past != past_.end() && now < past->second.admitted_until && past->second.film == film);
+}
+
+bool AdmissionControl::takes_over(Time now, ScreenId screen, FilmKey film, const Session* live) {
+  const bool known = remembers(now, screen, film, live);
   if (known) ++counters_["takeovers"];
   return known;
 }
@@ -268,6 +275,7 @@ void AdmissionControl::ask_store(Time now, const FinalRefusal& refusal,
   if (title == nullptr || (refusal.recalled && !registered)) return make_final(now, refusal);
   GrantLookup::Search search = search_for(now, refusal.caller.claim, *title);
   search.found = registered;
+  search.widen_to(Scope::kEveryFilm);
   lookup_.ask(now, search, [=, this](Time then, Reply, const auto& found) {
     if (!vouch(then, refusal, found)) make_final(then, refusal);
   });

@@ -132,7 +132,8 @@ class AdmissionControl {
   void register_in_store(Time now, const Session& session);
   // Empty while somebody is being asked.
   std::optional<GrantEvidence> gather_evidence(Time now, const auth::Claim& claim,
-                                               const wire::Want& want, const Title& title);
+                                               const wire::Want& want, const Title& title,
+                                               const Session* live);
   GrantLookup::Search search_for(Time now, const auth::Claim& claim, const Title& title) const;
   void ask_store(Time now, const FinalRefusal& refusal,
                  const std::optional<store::StoredGrant>& registered);
@@ -143,6 +144,8 @@ class AdmissionControl {
   // Whether the screen comes straight from another film. Room is held for one viewing, so it is
   // then a newcomer, even to a film that it once left open.
   bool changes_film(Time now, ScreenId screen, TitleId title, const Session* live) const;
+  // Whether the screen was watching this film here when it was last heard.
+  bool remembers(Time now, ScreenId screen, FilmKey film, const Session* live) const;
   bool takes_over(Time now, ScreenId screen, FilmKey film, const Session* live);
   bool was_registered(ScreenId screen, TitleId title, const Session* live) const;
   bool awaits_answer(ScreenId screen) const;

@@ -61,7 +61,7 @@ void GrantLookup::hear(Time now, std::uint64_t number,
 void GrantLookup::settle(Time now, std::uint64_t number, Reply reply) {
   const Question question = std::move(open_.extract(number).mapped());
   const Search& search = question.search;
-  if (search.scope == Scope::kThisFilm || has_found_its_end(search)) {
+  if (search.scope != Scope::kEveryWitness || has_found_its_end(search)) {
     return question.done(now, reply, search.found);
   }
   // A store that is silent, or restored from a backup, may not know of a close that a server heard.

@@ -15,7 +15,11 @@ class GrantLookup {
  public:
   // A grant ends when its screen goes on to another film. A box that was dead by then has not said
   // so, and only the household's other films show it. Reading those costs far more.
-  enum class Scope : std::uint8_t { kThisFilm, kEveryFilm };
+  enum class Scope : std::uint8_t {
+    kThisFilm,
+    kEveryFilm,
+    kEveryWitness,  // and the servers, which may have heard of a close that the store has not
+  };
   struct Search {
     ScreenId screen;
     TitleId film{};
@@ -24,6 +28,8 @@ class GrantLookup {
     // A server's word, which stands unless the store knows of that session or a later one.
     std::optional<store::StoredGrant> found;
     std::optional<auth::Grant> shown;  // by the box, with a signature that holds
+
+    void widen_to(Scope least) { scope = std::max(scope, least); }
   };
   enum class Reply : std::uint8_t {
     kWhole,
