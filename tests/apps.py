@@ -91,6 +91,7 @@ APPS = {
     "Shaka Player": ("shaka-player/dist/shaka-player.compiled.js", OPEN + """
       window.player = new shaka.Player();
       player.configure({streaming: {retryParameters: {maxAttempts: 30, backoffFactor: 1}}});
+      player.configure('streaming.stallSkip', 0);
       const fail = ({code, data}) => failures.push(`${code} ${JSON.stringify(data)}`);
       player.addEventListener('error', ({detail}) => detail.severity === 2 && fail(detail));
       window.chooseSound = (track) => player.selectAudioTrack(player.getAudioTracks()[track]);

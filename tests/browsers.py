@@ -44,14 +44,19 @@ def descendants(ancestor):
 
 
 @contextlib.contextmanager
-def asleep(driver):
-    """As when a laptop's lid is closed."""
+def asleep(driver, service=""):
+    """As when a laptop's lid is closed, or when one of the browser's services gets no processor."""
+    def runs_it(pid):
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/cmdline") as command:
+            return service in command.read()
+
     def tell(number):
         for pid in browser:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, number)
 
-    browser = descendants(driver.service.process.pid)
+    browser = list(filter(runs_it, descendants(driver.service.process.pid)))
+    assert browser
     tell(signal.SIGSTOP)
     try:
         yield

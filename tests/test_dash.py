@@ -1,11 +1,12 @@
 """DASH, and HLS in fragmented MP4, of films that are not protected."""
 
 import struct
+import time
 
 import pytest
 
 from apps import Manifest, app_in_chromium, boxes, cmaf_url, dash_url
-from browsers import hls_js_in_chromium
+from browsers import asleep, hls_js_in_chromium
 from film_checks import ffmpeg, ffprobe, make_film
 from harness import wait_until
 from players import save_place
@@ -27,6 +28,17 @@ def test_hls_js_resumes_with_each_picture_at_its_own_time(cluster):
     with hls_js_in_chromium() as player:
         player.play(cmaf_url(cluster, 3))
         assert player.watch_past(place + FPS)[0] >= place - 1
+
+
+def test_shaka_player_skips_no_film_while_its_device_holds_it_up(cluster):
+    with app_in_chromium("Shaka Player") as app:
+        app.play(dash_url(cluster, 30), reports=True)
+        app.watch_past(FPS)
+        with asleep(app.driver, "AudioService"):  # the sound is a video's clock
+            time.sleep(3)
+        app.watch_past(app.run("return seen.at(-1)[0]") + FPS)
+        assert app.run("return player.getStats().stallsDetected") > 0
+        assert app.run("return video.played.length") == 1
 
 
 def test_trick_play_has_the_first_picture_of_each_segment(cluster, tmp_path):
