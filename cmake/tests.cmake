@@ -12,8 +12,12 @@ set(address_end_to_end "^(demo|up)$")
 set(thread_suites "^(history|io|media|real_store|recording|replication)$")
 set(thread_end_to_end "^(demo|threads|up)$")
 # Both leave out the store's fault tests, which spend their time in etcd, and over half the swarm.
-string(JOIN ":" sanitized_filter -UnderLoad.* Member.* Disks/* Spread/* OneBadMember.* SwarmDraws.* Hard/* MixedRates.A*
-       */OverloadSwarm.* Overload.ExpectedToFail* RecordingModel/* RecordingModel.FailuresAtOnce*)
+string(JOIN ":" sanitized_filter -UnderLoad.* Member.* Disks/* Spread/* OneBadMember.* SwarmDraws.* Hard/*
+       MixedRates.AControl* MixedRates.ANewcomer* Seed/OverloadSwarm.*/?? Overload.ExpectedToFail*
+       RecordingModel/* RecordingModel.FailuresAtOnce*)
+foreach(index 0 1 3 4 5)  # the slowest
+  string(APPEND sanitized_filter :*/OverloadSwarm.*/${index})
+endforeach()
 foreach(shard RANGE 12 31)
   string(APPEND sanitized_filter :Shard/*/${shard})
 endforeach()

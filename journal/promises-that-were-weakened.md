@@ -20,10 +20,10 @@ A model compared the manuals of 3.0.0 and 4.0.0. For each promise that had shrun
 | A scan leaves out a picture that is over 1 s late | The scan keeps to its speed, which `order` promises |
 | A film's peak may borrow 0.5 s | [Servers admit 165 viewers at a quarter of the rate](a-rate-for-each-title.md), where every title had cost a stream and 39 fitted |
 | HEVC is kept, which the page and boxes of 3.0.0 cannot show | [4K and HDR survive ingest](hevc-and-hdr.md) |
+| Play yields to other screens after a control has waited 10 s, where it was 2 | The yielding now lasts until the next key, and not for a minute. A busy node may hold a jump for over 2 s, and the viewer who sat through that would stop counting for the household for the rest of the film |
+| In `kvod watch`, a pause acts on the last frame that was written, and not on the reader's | [Nothing can empty a pipe](a-place-for-each-screen.md), so the picture ran on past the pause, and that film was then shown twice |
+| Up to six servers watch the store's members, and not all | With 40 servers the members are asked a seventh as often, [on the cores that Friday's saves need](friday-on-real-processes.md). That saving was not measured apart. A faulty member goes unnamed only if all of those servers are down |
 
 ## Neither, so far
 
 - A lone node that is offered 20,000 keeps every promise, harm from overload lasts only seconds, and nobody waits for good. [The known issues](../docs/known-issues.md#capacity) have what is left of these.
-- Play yields to other screens after a control has waited 10 s, where it was 2.
-- In `kvod watch`, controls act on the frame at which the picture will stop, and not on the reader's.
-- Six servers watch the store's members, and not all. [The saving](friday-on-real-processes.md) was not measured apart.

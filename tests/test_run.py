@@ -125,6 +125,17 @@ def test_plan_simulate_and_run_agree_on_the_streams(tmp_path):
             assert plan[key] == pytest.approx(other[key], rel=0.05), (other["mode"], key)
 
 
+def test_plan_and_run_agree_when_the_buffer_is_full(tmp_path):
+    """Which merges fit is chaotic, and moves the servers' streams by 5% on one seed in twelve."""
+    changes = settings(*evening(viewers=800, buffer_s_each=2))
+    for mode in "plan", "run":
+        kvod(mode, SMALL, "--out", tmp_path / mode, *changes)
+    plan, run = report(tmp_path / "plan"), report(tmp_path / "run")
+    assert 0.95 * 1600 < run["synch_buffer_peak_s"] <= 1600
+    assert plan["plant_streams_mean"] == pytest.approx(run["plant_streams_mean"], rel=0.05)
+    assert plan["server_streams_mean"] == pytest.approx(run["server_streams_mean"], rel=0.1)
+
+
 def test_boxes_that_check_only_headers_play_as_the_rest_and_the_report_counts_them(tmp_path):
     kvod("run", SMALL, "--out", tmp_path, "--verify", "0.25")
     verifies = {line["viewer"]: line.get("verifies", True) for line in history(tmp_path, "open")}
