@@ -9,11 +9,10 @@ namespace {
 
 constexpr Duration kTimeForHead = std::chrono::seconds(5);
 
-// No request begins with the byte that a TLS handshake does.
-bool begins_with_tls(const httplib::Stream& connection) {
-  std::uint8_t first = 0;
-  return ::recv(connection.socket(), &first, 1, MSG_PEEK | MSG_DONTWAIT) == 1 &&
-         first == SSL3_RT_HANDSHAKE;
+std::optional<std::uint8_t> peek(const httplib::Stream& connection) {
+  std::uint8_t byte = 0;
+  if (::recv(connection.socket(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) != 1) return std::nullopt;
+  return byte;
 }
 
 }  // namespace
@@ -29,6 +28,9 @@ Server::Server(std::size_t threads, const KeyRing& secret)
   set_socket_options([](int socket) {
     const int on = 1;
     ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+    // The kernel keeps a connection until it speaks or is overdue, so a silent one holds no thread.
+    const int seconds = static_cast<int>(to_seconds(kTimeForHead));
+    ::setsockopt(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, &seconds, sizeof seconds);
   });
 }
 
@@ -38,7 +40,8 @@ Server::~Server() {
 }
 
 void Server::start(Address address) {
-  if (!bind_to_port(address.host(), address.port)) {
+  // Silent connections count against the backlog, which the library sets to 5.
+  if (!bind_to_port(address.host(), address.port) || ::listen(svr_sock_, SOMAXCONN) != 0) {
     throw Error("cannot listen on TCP {}", address.to_string());
   }
   thread_ = std::thread([this] { listen_after_bind(); });
@@ -60,9 +63,11 @@ bool Server::process_and_close_socket(socket_t socket) {
 
 bool Server::serve(httplib::Stream& connection) {
   const Time give_up = std::chrono::steady_clock::now() + kTimeForHead;
-  if (!connection.is_readable()) return false;
+  const std::optional<std::uint8_t> first = peek(connection);
+  if (!first) return false;
+  // No request begins with the byte that a TLS handshake does.
   std::optional<TlsStream> tls;
-  if (begins_with_tls(connection) && !tls.emplace(&connection, tls_.get()).accept(give_up)) {
+  if (first == SSL3_RT_HANDSHAKE && !tls.emplace(&connection, tls_.get()).accept(give_up)) {
     return false;
   }
   BoundedStream stream(tls ? &*tls : &connection, give_up);
