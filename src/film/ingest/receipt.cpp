@@ -29,11 +29,10 @@ std::string Receipt::stamp_of(const Source& source) {
 }
 
 std::string Receipt::mark_of(const Destination& cluster) {
-  constexpr Duration kPatience = std::chrono::seconds(3);  // a member may be short of processors
   const KeyRing marks = cluster.keys.derive("receipt");
   // The members take a key that the file has dropped until they are restarted.
   const bool takes_another =
-      std::ranges::any_of(store::probe_members(cluster.store.current(), kPatience),
+      std::ranges::any_of(store::probe_members(cluster.store.current(), store::kTimeToAnswer),
                           [](const store::MemberHealth& member) {
                             return member.guard && member.guard->takes_a_previous_key;
                           });

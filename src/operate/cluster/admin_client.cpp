@@ -8,6 +8,7 @@
 #include "base/core/error.h"
 #include "base/http/client.h"
 #include "base/os/descriptor.h"
+#include "service/store/etcd/health.h"
 
 namespace kvod::cluster {
 namespace {
@@ -16,7 +17,7 @@ constexpr int kSecondsToConnect = 2;
 
 httplib::Client& impatient(httplib::Client& client) {
   client.set_connection_timeout(kSecondsToConnect);
-  client.set_read_timeout(kTimeToAnswer);
+  client.set_read_timeout(store::kTimeToAnswer);
   client.set_write_timeout(1);
   return client;
 }

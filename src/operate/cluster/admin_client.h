@@ -9,8 +9,6 @@
 
 namespace kvod::cluster {
 
-inline constexpr Duration kTimeToAnswer = std::chrono::seconds(3);
-
 // Asks a server's or access node's administration port. Each call blocks for a few seconds at
 // most, and throws Error, naming the node, unless the answer is a success.
 class AdminClient {

@@ -284,7 +284,7 @@ KeyCensus take_key_census(const cluster::Cluster& cluster) {
     store::StoreConfig config = cluster::store_config(cluster);
     config.secret = keys.derive("store");
     const std::vector<store::MemberHealth> members =
-        store::find_members(config, cluster::kTimeToAnswer);
+        store::find_members(config, store::kTimeToAnswer);
     for (const Node& node : cluster.all(Role::kStore)) {
       const store::MemberHealth& member = members[node.name.id];
       if (member.answers || member.guard) names.insert(node.name.to_string());

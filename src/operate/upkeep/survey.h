@@ -7,6 +7,7 @@
 #include "base/core/ids.h"
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/cluster.h"
+#include "service/store/etcd/health.h"
 
 // Questions put to every node at once. Each answer is JSON, with a function that makes prose of it.
 namespace kvod::upkeep {
@@ -23,7 +24,7 @@ std::vector<cluster::Node> possibly_running(const std::vector<cluster::Node>& no
 // {healthy, viewers, server_streams, plant_streams, nodes}. A node that does not answer is listed
 // as unhealthy, with the reason. By default a member of the store has as long as any other node,
 // or a busy one would be called down.
-Json survey(const cluster::Cluster& cluster, Duration member_patience = cluster::kTimeToAnswer);
+Json survey(const cluster::Cluster& cluster, Duration member_patience = store::kTimeToAnswer);
 // The same, but if every node is healthy it also reads the catalog, and fails if a title is lost.
 Json survey_with_titles(const cluster::Cluster& cluster);
 std::string survey_text(const Json& survey);

@@ -24,6 +24,8 @@ struct MemberHealth {
 };
 
 inline constexpr Duration kQuickProbe = std::chrono::milliseconds(500);
+// What a command allows a member or any other node, which may be short of processors.
+inline constexpr Duration kTimeToAnswer = std::chrono::seconds(3);
 
 // Asks every member at once, and blocks for about `patience` at most.
 std::vector<MemberHealth> probe_members(const StoreConfig& config, Duration patience = kQuickProbe);

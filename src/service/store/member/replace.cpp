@@ -13,7 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kTimeToConfirm = 15s;
-constexpr Duration kTimeToAnswer = 2s;
 constexpr Duration kTimeToSettle = 15s;  // several elections, or a member's start
 constexpr Duration kBetweenTries = 100ms;
 
