@@ -11,8 +11,11 @@ Refusing every unchecked member would be simpler, but would also hold up saves w
 
 **Cost.** While a returning copy's first check hashes another member, saves wait for that hash.
 
-**What it leaves.** A copy that matches its source, while the third member cannot be asked, is called sound. That takes damage, a copy and a third member's absence at once.
+**What it left.** A copy that matched its source, while the third member could not be asked, was called sound. That takes damage, a copy and a third member's absence at once.
 
-**A cure that was taken back.** Such a copy stayed unchecked, and a damaged copy no longer let its source be believed alone. Both were needed, and then the case passed three runs of three. But two of 75 tests of members failed, in one run: `Copy.OfADamagedLeader*`, in which a member tried to catch up without end, and `WrongDisk.TakesASnapshot*`. The causes were not traced. `OneBadMember.ExpectedToFail*` shows the bug.
+**A cure that was taken back.** Such a copy stayed unchecked, and a damaged copy no longer let its source be believed alone. Both were needed, and then the case passed three runs of three. But two of 75 tests of members failed, in one run: `Copy.OfADamagedLeader*`, in which a member tried to catch up without end, and `WrongDisk.TakesASnapshot*`. The causes were not traced.
 
-**Test.** `OneBadMember.IsNotConfirmedByItsCopyBeforeThatHasBeenChecked`.
+**The second fix** lets a healthy copy serve as before. With no third member to ask, the copy reads its own values, and is disputed if one fails its checksum or its key's mark.
+It costs one reading of the store at each check, for as long as the third is away. Damage that no checksum covers still passes: a write that the source skipped, or a flip in a plain note.
+
+**Tests.** `OneBadMember.IsNotConfirmedByItsCopy*`.

@@ -171,19 +171,39 @@ TEST_F(OneBadMember, IsNotConfirmedByItsCopyBeforeThatHasBeenChecked) {
   EXPECT_EQ(client.read(key_).value().value, value_);
 }
 
-TEST_F(OneBadMember, ExpectedToFailIsNotConfirmedByItsCopyWhileTheThirdIsAway) {
-  store(key_, value_);
-  store_.kill(2);
-  store_.leader();
-  store_.stop(1);
-  const fs::path copy = store_.scratch("db");
-  fs::copy_file(store_.database(1), copy);
-  fs::rename(copy, store_.database(1));
-  for (const std::size_t member : {0, 1}) flip_last_byte_of(store_.database(member), stored_value_);
-  store_.start(1);
-  ASSERT_NE(held_by(1, key_), value_);
-  const bool is_right = client_.read(key_).value().value == value_;
+// Member 1 becomes a copy of member 0, and both have a flipped bit.
+void damage_a_member_and_its_copy(auto& store, const std::string& stored) {
+  store.kill(2);
+  store.leader();
+  store.stop(1);
+  const fs::path copy = store.scratch("db");
+  fs::copy_file(store.database(1), copy);
+  fs::rename(copy, store.database(1));
+  for (const std::size_t member : {0, 1}) flip_last_byte_of(store.database(member), stored);
+  store.start(1);
+}
+
+TEST_F(OneBadMember, ExpectedToFailIsNotConfirmedByItsCopyWhereNoChecksumShowsTheDamage) {
+  const std::string note = "a plain note, with no checksum";
+  client_.commit({put(key_, note)});
+  store("later", "so that each member has committed the note too");
+  damage_a_member_and_its_copy(store_, note);
+  const bool is_right = client_.read(key_).value().value == note;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right), "is_right");
+}
+
+TEST_F(OneBadMember, IsNotConfirmedByItsCopyWhileTheThirdIsAway) {
+  store(key_, value_);
+  damage_a_member_and_its_copy(store_, stored_value_);
+  ASSERT_NE(held_by(1, key_), value_);
+  try {
+    EXPECT_EQ(Client(store_.config(), 5s).read(key_).value().value, value_);
+  } catch (const Unanswered&) {
+    SUCCEED() << "no answer is no wrong answer";
+  }
+
+  store_.start(2);
+  EXPECT_EQ(Client(store_.config(), kPatience).read(key_).value().value, value_);
 }
 
 // To the others, a machine that resumes a snapshot of its memory is an etcd that has forgotten what

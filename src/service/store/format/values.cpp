@@ -84,6 +84,10 @@ bool is_misfiled(std::string_view value) {
   return has_key_mark(value) && !value.substr(kBeforeKeyMark.size()).starts_with(kBlankKeyMark);
 }
 
+bool shows_damage(std::string_view value) {
+  return value.starts_with(kFormatVersion) && (!is_intact(value) || is_misfiled(value));
+}
+
 void parse_into(google::protobuf::MessageLite& message, std::string_view value) {
   if (!value.empty() && value.front() != kFormatVersion && value.front() != kWithoutChecksum) {
     throw Error("a stored value has format version {}, and this program reads up to version {}",

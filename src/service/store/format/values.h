@@ -49,6 +49,8 @@ std::string toggle_key_mark(std::string_view key, std::string_view value);
 std::string with_key_mark(std::string_view value);
 // Whether a value that was read from the store had been written under another key.
 bool is_misfiled(std::string_view value);
+// Whether any key's value, also a plain note's, shows by itself that it or its key is damaged.
+bool shows_damage(std::string_view value);
 
 // These throw Error for a value of another version, or a damaged one.
 void parse_into(google::protobuf::MessageLite& message, std::string_view value);

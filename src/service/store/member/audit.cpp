@@ -85,6 +85,11 @@ class Audit {
       opposed = true;
     }
     if (opposed) return {own.guard.is_copy ? Data::kDisputed : Data::kUnchecked};
+    // The only member that answers may be the source of this copy, and of any damage in it.
+    if (own.guard.is_copy && backed && !(before.taken && after.taken) &&
+        holds_damage(config_, self_, stop_)) {
+      return {Data::kDisputed};
+    }
     // Whoever differs from this one has been found damaged.
     const auto differs = [&](const Fingerprint& other) {
       return other.taken && !other.equals(own);

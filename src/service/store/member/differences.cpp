@@ -20,6 +20,46 @@ constexpr std::size_t kMostToCompare = 1000;
 constexpr std::uint64_t kMostKeysUndivided = 20'000;  // for each page, etcd walks the whole range
 
 // Each page is read as it is now, since a large store takes longer than old values are kept.
+struct Page {
+  Entries entries;
+  std::optional<std::string> last;  // if more follow
+  std::size_t bytes = 1;
+};
+
+Page read_page(Client& member, const std::string& from, const std::string& until,
+               std::size_t limit) {
+  Json request = keys_between(from, until);
+  request["limit"] = limit;
+  const Json answer = member.call("/v3/kv/range", request);
+  Page page;
+  for (Entry& entry : entries_in(answer)) {
+    if (answer.value("more", false)) page.last = entry.key;
+    page.bytes += entry.value.size();
+    page.entries.emplace(std::move(entry.key), std::move(entry.value));
+  }
+  return page;
+}
+
+std::size_t limit_after(const Page& page, std::size_t limit) {
+  return std::clamp(limit * kBytesToCompareAtOnce / page.bytes, kFewestToCompare,
+                    std::min(4 * limit, kMostToCompare));
+}
+
+std::vector<std::pair<std::string, std::string>> ranges_of_all_keys(Client& member) {
+  const std::string no_bound(1, '\0');  // as etcd spells either end of all keys
+  Json all = keys_between(no_bound, no_bound);
+  all["count_only"] = true;
+  std::vector<std::pair<std::string, std::string>> ranges;
+  std::string from = no_bound;
+  if (number_in(member.call("/v3/kv/range", all), "count") > kMostKeysUndivided) {
+    for (const std::string& until : keys::divisions()) {
+      ranges.emplace_back(std::exchange(from, until), until);
+    }
+  }
+  ranges.emplace_back(from, no_bound);
+  return ranges;
+}
+
 class Comparison {
  public:
   Comparison(const StoreConfig& config, std::size_t self, std::size_t other,
@@ -27,12 +67,16 @@ class Comparison {
       : own_(Client::of_member(config, self, kPatienceForAPage, stop)),
         other_(Client::of_member(config, other, kPatienceForAPage, stop)) {}
 
+  Differences run() {
+    for (const auto& [from, until] : ranges_of_all_keys(own_)) cover(from, until);
+    return found_;
+  }
+
+ private:
   void cover(std::string from, const std::string& until) {
     for (std::size_t limit = kFewestToCompare;;) {
-      Json request = keys_between(from, until);
-      request["limit"] = limit;
-      const Page ours = read_page(own_, request);
-      const Page theirs = read_page(other_, request);
+      const Page ours = read_page(own_, from, until, limit);
+      const Page theirs = read_page(other_, from, until, limit);
       // A last key that is damaged can lie anywhere, so it must not lead back, or past the other's.
       std::set<std::string> ends;
       for (const Page* page : {&ours, &theirs}) {
@@ -42,34 +86,8 @@ class Comparison {
       look_closer(theirs.entries, ours.entries, ends);
       if (ends.empty()) return;
       from = *ends.begin() + '\0';
-      limit = std::clamp(limit * kBytesToCompareAtOnce / ours.bytes, kFewestToCompare,
-                         std::min(4 * limit, kMostToCompare));
+      limit = limit_after(ours, limit);
     }
-  }
-
-  std::uint64_t count(Json range) {
-    range["count_only"] = true;
-    return number_in(own_.call("/v3/kv/range", range), "count");
-  }
-
-  const Differences& found() const { return found_; }
-
- private:
-  struct Page {
-    Entries entries;
-    std::optional<std::string> last;  // if more follow
-    std::size_t bytes = 1;
-  };
-
-  static Page read_page(Client& member, const Json& request) {
-    const Json answer = member.call("/v3/kv/range", request);
-    Page page;
-    for (Entry& entry : entries_in(answer)) {
-      if (answer.value("more", false)) page.last = entry.key;
-      page.bytes += entry.value.size();
-      page.entries.emplace(std::move(entry.key), std::move(entry.value));
-    }
-    return page;
   }
 
   void look_closer(const Entries& these, const Entries& those, const std::set<std::string>& ends) {
@@ -130,16 +148,24 @@ class Comparison {
 
 Differences find_differences(const StoreConfig& config, std::size_t self, std::size_t other,
                              const std::stop_token& stop) {
-  Comparison comparison(config, self, other, stop);
-  const std::string no_bound(1, '\0');  // as etcd spells either end of all keys
-  std::string from = no_bound;
-  if (comparison.count(keys_between(no_bound, no_bound)) > kMostKeysUndivided) {
-    for (const std::string& until : keys::divisions()) {
-      comparison.cover(std::exchange(from, until), until);
+  return Comparison(config, self, other, stop).run();
+}
+
+bool holds_damage(const StoreConfig& config, std::size_t member, const std::stop_token& stop) {
+  Client client = Client::of_member(config, member, kPatienceForAPage, stop);
+  for (auto [from, until] : ranges_of_all_keys(client)) {
+    for (std::size_t limit = kFewestToCompare;;) {
+      const Page page = read_page(client, from, until, limit);
+      if (std::ranges::any_of(page.entries, shows_damage, &Entries::value_type::second)) {
+        return true;
+      }
+      if (!page.last) break;
+      if (*page.last < from) return true;
+      from = *page.last + '\0';
+      limit = limit_after(page, limit);
     }
   }
-  comparison.cover(from, no_bound);
-  return comparison.found();
+  return false;
 }
 
 }  // namespace kvod::store

@@ -20,4 +20,7 @@ struct Differences {
 Differences find_differences(const StoreConfig& config, std::size_t self, std::size_t other,
                              const std::stop_token& stop);
 
+// Reads every key of one member, for a value that fails its checksum or its mark. Throws likewise.
+bool holds_damage(const StoreConfig& config, std::size_t member, const std::stop_token& stop);
+
 }  // namespace kvod::store
