@@ -5,6 +5,7 @@ Found by a model, in [an audit](audit-ninth-round.md). `movie.mp4` was ingested 
 **Cause.** A film's own sidecar that comes late leaves the same files as the next film's that comes early. Ingest guessed the first.
 
 **Fix.** It no longer guesses. If a first sidecar has another title and no checksum, only what restricts the film counts: a narrower window, once, and protection. `--id` confirms the rest. Another movie under that sidecar is refused until `--id` or `--name` says which film it is. The first cure made that a new film, and an existing test showed that a corrected master then became a second title.
+A sidecar with an id and no title at first escaped the rule, and is now doubted too (`Decisions.ALateSidecarWithAnId*`). One with neither is for whichever film has its file's name, since the next movie would have that id too.
 A plain refusal was rejected, since a late sidecar's ended licence would then stay open.
 
 **Cost.** A late sidecar with a title needs one command. An early one can still close the old film, and ingest says so.

@@ -9,6 +9,6 @@ Working the shift out from the edition before was rejected, since that may have 
 
 **Cost.** The asset is made again. A place that was saved under the wrong shift moves too.
 
-A model that tested this found that a master which returned could take the shift of its wrong edition. It now takes its last one's. A mend also forgets earlier rollbacks, for which no cure has been tried.
+A model that tested this found that a master which returned could take the shift of its wrong edition. It now takes its last one's. A mend also [forgot earlier rollbacks](bug-a-mend-forgot-a-rollback.md).
 
 **Tests.** `Decisions.OnlyACommandWithTheFilmsIdMendsItsPlaces`, `test_a_master_of_another_length_moves_places_only_as_it_is_told`.

@@ -260,7 +260,8 @@ def test_a_sidecars_id_takes_a_film_over_and_follows_it(cluster, tmp_path):
     cluster.kvod("ingest", film)
     for name in "reel1", "fixed":
         (tmp_path / f"{name}.toml").write_text('id = "house/1"')
-    cluster.kvod("ingest", film)
+    assert "may be the next film's" in cluster.kvod("ingest", film).stdout
+    cluster.kvod("ingest", film, "--id", "reel1")
     cluster.kvod("titles", "rename", "reel1", "First")
     cluster.kvod("ingest", "--replace", make_small_film(tmp_path / "fixed.mp4", 2))
     assert [(title["frames"], title["film_id"], title["aliases"])
@@ -289,6 +290,14 @@ def test_a_movie_with_no_sidecar_waits_where_others_have_windows(cluster, tmp_pa
     assert [title["name"] for title in editions(cluster, "Licensed", "early")] == ["Licensed"]
     cluster.kvod("ingest", early, "--name", "early")
     cluster.kvod("ingest", tmp_path)
+
+
+def test_a_window_that_was_set_by_hand_makes_movies_wait_too(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "by hand.mp4", 1))
+    (tmp_path / "terms.toml").write_text(f"licence_closes = {CLOSED}")
+    cluster.kvod("titles", "describe", "by hand", tmp_path / "terms.toml")
+    early = make_small_film(tmp_path / "too early.mp4", 1)
+    assert "wait for its sidecar" in cluster.kvod("ingest", early, expect=1).stderr
 
 
 def test_a_master_that_is_changed_under_its_old_size_and_date_is_another(cluster, tmp_path):

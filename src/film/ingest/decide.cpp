@@ -340,9 +340,12 @@ bool may_have_come_early(const Film& film, const Submission& submission) {
 bool may_be_the_next_films(const Film& film, const Submission& submission) {
   const std::optional<Metadata>& sidecar = submission.guide.sidecar();
   const bool is_untitled = has_stand_in_name(film) || (is_provisional(film) && !had_sidecar(film));
-  return submission.named_by == NamedBy::kDelivery && is_untitled && sidecar &&
-         !sidecar->name.empty() && !has_checksum(submission) && !is_namesake(film, submission) &&
-         !answers_to(film, submission.id);
+  if (submission.named_by != NamedBy::kDelivery || !is_untitled || !sidecar ||
+      has_checksum(submission) || answers_to(film, submission.id)) {
+    return false;
+  }
+  // With neither a title nor an id, it is for whichever film has its file's name.
+  return sidecar->name.empty() ? !sidecar->id.empty() : !is_namesake(film, submission);
 }
 
 // Once --id has said that a doubted sidecar is this film's, it takes the film over as any other
@@ -480,7 +483,8 @@ Action decide(const Submission& submission, std::span<const Film> films) {
     action.notes.push_back(fmt::format(
         R"(its sidecar, for "{}", may be the next film's, so only its window and protection count: )"
         R"(give --id "{}" once if it is this film's)",
-        submission.names[0], next.identity.value.id));
+        submission.guide.sidecar()->name.empty() ? submission.id : submission.names[0],
+        next.identity.value.id));
     return action;
   }
   // To apply it might undo the operator, and to pass over it might leave an ended licence open.

@@ -274,11 +274,14 @@ TEST_F(Decisions, AFilmThatIsNamedAfterItsFileTakesNoOtherTitleOrIdUnlessItIsCon
   }
 }
 
-// This is also how an operator gives a film its id.
-TEST_F(Decisions, ExpectedToFailAnEarlySidecarWithNoTitleGivesTheLastFilmNoId) {
-  ingest({"movie", 1});
-  const bool has_its_id = ingest({"movie", 1, Metadata{.id = "p/2"}}).film.has_id("p/2");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_its_id), "has_its_id");
+TEST_F(Decisions, ALateSidecarWithAnIdAndNoTitleGivesNoIdOrLabelUnlessItIsConfirmed) {
+  const Title before = ingest({"movie", 1}).film.title();
+  const Metadata next{.id = "p/2", .labels = {"kids"}};
+  EXPECT_EQ(ingest({"movie", 1, next}).film.title(), before);
+  ingest({"movie", 1, next}, {.id = "movie"});
+  const Film confirmed = ingest({"movie", 1, next}).film;
+  EXPECT_TRUE(confirmed.has_id("p/2"));
+  EXPECT_THAT(confirmed.labels(), ElementsAre("kids"));
 }
 
 TEST_F(Decisions, ExpectedToFailOnlyTheOperatorAddsALabelThatAnUnnotedSidecarMayHaveHad) {
@@ -363,15 +366,29 @@ TEST_F(Decisions, AMasterThatReturnsHasNoOldLeaveToLosePlayers) {
   EXPECT_FALSE(film.latest().provenance.value().options.decides_codec());
 }
 
-TEST_F(Decisions, ExpectedToFailARollbackOutlastsAMendOfPlaces) {
+TEST_F(Decisions, ARollbackOutlastsAMendOfPlaces) {
   ingest({"a", 1});
   const Film wrong = ingest({"a", 2}, {.replace = true, .choices = {.places = -2}}).film;
   const Options remake{.replace = true, .choices = {.scan = 1}};
-  ingest({"a", 2}, remake);
+  const TitleId rejected = ingest({"a", 2}, remake).film.current.value;
   roll_back(wrong.key, wrong.current.value);
-  ingest({"a", 2}, {.replace = true, .id = "a", .choices = {.places = 2}});
-  const Film film = ingest({"a", 2}, remake).film;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(film.latest().provenance.value().options.scan), "scan");
+  const TitleId mended =
+      ingest({"a", 2}, {.replace = true, .id = "a", .choices = {.places = 2}}).film.current.value;
+  EXPECT_EQ(ingest({"a", 2}, remake).film.current.value, mended);
+  amend(wrong.key, [&](Film& film) { film.purge(rejected); });
+  EXPECT_EQ(ingest({"a", 2}, remake).film.current.value, mended);
+}
+
+TEST_F(Decisions, AMendOfPlacesThatWasRolledBackBarsNoOther) {
+  ingest({"a", 1});
+  const auto give = [&](Seconds shift) {
+    return ingest({"a", 2}, {.replace = true, .id = "a", .choices = {.places = shift}}).film;
+  };
+  const Film first = give(-2);
+  give(0);
+  roll_back(first.key, first.current.value);
+  EXPECT_EQ(give(0).current.value, first.current.value);
+  EXPECT_NE(give(2).current.value, first.current.value);
 }
 
 TEST_F(Decisions, TheBasisOfPlacesOutlastsThePurgeOfItsEdition) {

@@ -135,6 +135,7 @@ class Headend {
     const bool asks = sidecar && sidecar->package != 0 && !work.deliveries.empty() && one_in(4);
     if (asks) sidecar->protection = "Encryption";
     command.protect = asks && one_in(2) ? Protect::kClear : Protect::kIfItsPackageAsks;
+    if (!is_new_master) confirm_a_first_id(work, command);
     ingest(work, command, {.replace = replace, .name = name});
     if (is_new_master) work.edition = film_of(work).current.value;
     if (asks && !std::exchange(work.was_asked_to_protect, true) &&
@@ -142,6 +143,19 @@ class Headend {
       expect_protection(work);
     }
     work.deliveries.push_back(command);
+  }
+
+  // With no title or checksum, a sidecar that brings a film its first id may be the next film's.
+  void confirm_a_first_id(const Work& work, const Command& command) {
+    const Metadata sidecar = command.file.sidecar.value_or(Metadata{});
+    if (sidecar.id.empty() || !sidecar.name.empty() || !sidecar.movie_md5.empty() ||
+        sidecar.id == work.ids.back()) {
+      return;
+    }
+    TestCatalog::Options options{.labels = command.labels, .protect = command.protect};
+    if (catalog_.ingest(command.file, options).film.has_id(sidecar.id)) return;
+    options.id = work.ids.back();
+    catalog_.ingest(command.file, options);
   }
 
   const store::Film& film_of(const Work& work) const { return catalog_.state.films.at(work.key); }

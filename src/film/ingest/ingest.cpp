@@ -292,11 +292,8 @@ bool has_licensed_films(const Destination& cluster) {
   store::Catalog catalog(cluster.store);
   catalog.prepare_to_change();
   return catalog.has_film([](const store::Film& film) {
-    // Releases up to 3.0.0 did not note where a window came from.
-    const store::Delivered& last = film.delivered.value;
-    const bool is_noted = last.record == store::Delivered::Record::kWhole;
     return film.is_on_view() &&
-           (is_noted ? last.window != 0 : film.window.value != LicenceWindow{});
+           (film.delivered.value.window != 0 || film.window.value != LicenceWindow{});
   });
 }
 

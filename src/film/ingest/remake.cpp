@@ -62,10 +62,18 @@ enum class Under : std::uint8_t { kAnyKeys, kTheseKeys };
 // purged, `titles unretire` cannot take the rollback back, so --id does.
 bool was_rejected(const EditionPlan& plan, const EditionOrder& order, const store::Film& film,
                   Under under) {
-  const std::uint64_t checksum =
-      store::checksum_of_order(order.master, plan.ladder, plan.provenance.options);
+  const auto checksum_with = [&](Seconds shift) {
+    MasterOptions options = plan.provenance.options;
+    options.places = shift;
+    return store::checksum_of_order(order.master, plan.ladder, options);
+  };
+  const Seconds shift = plan.provenance.options.places.value_or(0);
+  const store::EditionTrace latest = film.latest().trace();
+  // Such a remake is the one that was rejected even if the shift has been mended since.
+  const bool inherits_its_shift = shift == latest.shift && checksum_with(shift) != latest.order;
   const auto is_alike = [&](const store::EditionTrace& trace) {
-    return trace.order == checksum &&
+    return (trace.order == checksum_with(shift) ||
+            (inherits_its_shift && trace.order == checksum_with(trace.shift))) &&
            (under == Under::kAnyKeys || trace.keys == plan.provenance.keys);
   };
   bool is_kept = false;

@@ -61,7 +61,8 @@ std::uint64_t checksum_of_order(MasterHash master, const Ladder& ladder,
 
 EditionTrace Edition::trace() const {
   const Provenance made = provenance.value_or(Provenance{});
-  return {checksum_of_order(master, ladder(), made.options), made.keys, place_basis};
+  return {checksum_of_order(master, ladder(), made.options), made.keys, place_basis,
+          made.options.places.value_or(0)};
 }
 
 std::string distinct_id(const std::string& name, FilmKey key) {

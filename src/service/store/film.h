@@ -98,8 +98,11 @@ struct EditionTrace {
   std::uint64_t order = 0;  // by checksum_of_order()
   std::uint64_t keys = 0;   // as in Provenance
   TitleId place_basis{};
+  Seconds shift = 0;  // of places, which `order` covers too
 
-  bool operator==(const EditionTrace&) const = default;
+  bool operator==(const EditionTrace& other) const {
+    return order == other.order && keys == other.keys && place_basis == other.place_basis;
+  }
 };
 
 // What one ingest made of one master.

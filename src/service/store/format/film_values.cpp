@@ -56,10 +56,11 @@ void write_trace(const EditionTrace& trace, stored::Film::EditionTrace& out) {
   out.set_order(trace.order);
   out.set_keys(trace.keys);
   out.set_place_basis(raw(trace.place_basis));
+  out.set_shift_s(trace.shift);
 }
 
 EditionTrace read_trace(const stored::Film::EditionTrace& in) {
-  return {in.order(), in.keys(), TitleId{in.place_basis()}};
+  return {in.order(), in.keys(), TitleId{in.place_basis()}, in.shift_s()};
 }
 
 void write_decisions(const Film& film, stored::Film& out) {
