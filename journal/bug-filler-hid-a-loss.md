@@ -10,7 +10,7 @@
 
 The same tester read that a leap of the counter counted as a loss if a packet with no payload declared it. Such a packet now starts the count afresh.
 
-**Wrong at first.** A tester doubled every seventh datagram, and 108 of 492 pictures were encoded for nothing. Filler is now known for a copy if a picture's repeated start follows it. With every datagram doubled, one spoilt picture showed twice, also before these fixes. That has not been traced.
+**Wrong at first.** A tester doubled every seventh datagram, and 108 of 492 pictures were encoded for nothing. Filler is now known for a copy if a picture's repeated start follows it. With every datagram doubled, one spoilt picture showed twice, also before these fixes. That was [another bug](bug-doubled-datagrams-repeated-a-picture.md).
 
 **Cost.** A copy of filler alone that lands just at a picture's end counts as a loss, so its group goes to the other recorder, or is encoded.
 

@@ -10,6 +10,6 @@
 
 **Cost.** One more request for each block, with no sync. A flawed block is up to 3 s later just after the other recorder dies, and up to 10 s if that one is slow.
 
-Frames were once lost when the recorders were killed 6 s apart on a starved machine. This bug could do that, and so could [another](bug-restarted-recorder-wrote-slates-too-soon.md). So can restarting both while they are behind: at a load of over 100 on 32 cores, that lost 279 pictures which only their memory held. `kvod status` was failing then.
+Frames were once lost when the recorders were killed 6 s apart on a starved machine. This bug could do that, and so could [another](bug-restarted-recorder-wrote-slates-too-soon.md). So could [restarting both while they are behind](bug-a-backlog-died-with-its-recorders.md): at a load of over 100 on 32 cores, that lost 279 pictures which only their memory held. `kvod status` was failing then.
 
 **Tests.** `Bids.*`, and `RecordingModel.RecordersThatCatchUp*`, which loses a block without the wait.

@@ -9,4 +9,4 @@ And 5 s after the end, a recorder threw away whatever its listener had not yet r
 
 **Fix.** The names are put in a table once. A recorder lets go of a feed only once it has read all that came before, which holds the port a second longer.
 
-**Test.** `ATrack.WithNoLanguageCostsAboutAsLittleToReadAsAnother`. The second fix has none: one that stopped both recorders across the end passed without it, and was not kept.
+**Test.** `ATrack.WithNoLanguageCostsAboutAsLittleToReadAsAnother`. The second fix has `Listener.ThatIsHeldUpAcrossTheEnd*`, which holds up the reader alone. A test that stopped both whole recorders across the end passed without the fix, and was not kept.

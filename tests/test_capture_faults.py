@@ -184,6 +184,27 @@ def test_a_recorder_that_restarts_waits_for_a_twin_that_is_held_up(cluster, tmp_
     assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
 
 
+@pytest.mark.parametrize("state", ["held", "recording"])
+def test_a_backlog_outlasts_the_kill_of_both_recorders(cluster, tmp_path, state):
+    seconds = 10
+    film, url = make_feed(tmp_path, seconds + 2, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
+    if state == "held":
+        cluster.switch_off("server:1", "server:2")
+    order(cluster, url)
+    with on_air(film, url, 100) as sender:
+        wait_until(lambda: orders(cluster)[TITLE]["state"] == state)
+        if state == "recording":
+            wait_until(lambda: listed(cluster))
+            cluster.switch_off("server:1", "server:2")
+        sender.wait()
+    cluster.switch_off(*RECORDERS)
+    cluster.kvod("capture", "stop", TITLE)
+    time.sleep(7)  # so that the recorders come back when the order needs its feed no more
+    cluster.switch_on("server:1", "server:2", *RECORDERS)
+    assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
+    wait_until(lambda: not list(cluster.folder.glob("recorder-*/*")))
+
+
 def test_an_old_disk_and_one_that_was_away_wait_for_the_third_voter(cluster, tmp_path):
     seconds = 12
     film, url = make_feed(tmp_path, seconds, CLOSED_GROUPS), f"udp://{free_group(cluster)}"

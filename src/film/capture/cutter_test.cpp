@@ -1,5 +1,6 @@
 // The faults of a feed, through the reader and the cutter.
 
+#include "film/capture/feed/copy_filter.h"
 #include "film/capture/test_feed.h"
 
 namespace kvod::capture::test {
@@ -83,6 +84,19 @@ TEST_P(AFeed, ThatIsHeldUpAndThenComesInABurstLosesNoFrame) {
   const Recording recording = record({feed}, kLength + 4);
   EXPECT_EQ(distinct(recording.pictures), numbers(0, kPictures));
   EXPECT_LT(worst_of_sound(recording, 100, kPictures - 5), kInaudible);
+}
+
+TEST_P(AFeed, ThatWasHeardLongBeforeARestartIsNotRecordedAgain) {
+  Ear ear(steady_feed(GetParam()));
+  ear.hear_until(to_date(kBegins + kLength));
+  Order order;
+  order.add_feeds();
+  order.set_until_ms(ms_of(to_date(kBegins + 200)));
+  *order.mutable_format() = ear.cutter.survey(to_date(kBegins), kStreamKbps).value();
+  constexpr BlockIndex kNext = 250;
+  Cursor twins = first_cursor(order);
+  twins.set_last_pts(steady_clock(timeline_of(order).first_frame(kNext) - 1));
+  EXPECT_TRUE(ear.cutter.plan(order, kNext, twins).cursor.blank());
 }
 
 TEST_P(AFeed, ThatIsStretchedRepeatsOnePictureAndItsSoundHasNoBreak) {
@@ -404,6 +418,70 @@ TEST(Continuity, DropsACopyThatComesAmidFiller) {
       std::vector<Bytes> packets = sent;
       packets.insert(packets.begin() + first + delay, &sent[first], &sent[first + 7]);
       ASSERT_TRUE(pass_all(packets) == pass_all(sent)) << first << " " << delay;
+    }
+  }
+}
+
+// Pictures of many sizes with timestamps, each padded to the same rate, in datagrams.
+std::vector<Bytes> datagrams_of_constant_rate() {
+  Random random(1);
+  std::vector<Bytes> datagrams;
+  for (int picture = 0, number = 0; picture < 600; ++picture) {
+    const int data = 1 + static_cast<int>(random.next() % 12);
+    for (int place = 0; place < (picture < 599 ? 23 : 1); ++place, ++number) {
+      Bytes packet{0x47, 0x01, 0, static_cast<std::uint8_t>(0x10 | number % 16)};
+      if (place == 0) {
+        packet[1] |= 0x40;
+        std::ranges::copy(Bytes{0, 0, 1, 0xE0, 0, 0, 0x80, 0x80}, std::back_inserter(packet));
+      }
+      while (packet.size() < kPacketBytes) {
+        packet.push_back(place < data ? random.next() % 0xFF : 0xFF);
+      }
+      if (number % 7 == 0) datagrams.emplace_back();
+      std::ranges::copy(packet, std::back_inserter(datagrams.back()));
+    }
+  }
+  return datagrams;
+}
+
+Bytes data_that_passes(const std::vector<Bytes>& datagrams) {
+  CopyFilter copies;
+  Continuity continuity;
+  Bytes passed;
+  for (const ByteView datagram : datagrams) {
+    if (copies.is_copy(datagram)) continue;
+    for (std::size_t at = 0; at < datagram.size(); at += kPacketBytes) {
+      continuity.pass(datagram.subspan(at, kPacketBytes), 0, passed);
+    }
+  }
+  Bytes data;
+  for (auto packet = passed.begin(); packet != passed.end(); packet += kPacketBytes) {
+    if (packet[kPacketBytes - 1] != 0xFF) data.insert(data.end(), packet, packet + kPacketBytes);
+  }
+  return data;
+}
+
+TEST(CopyFilter, LeavesEachPictureWholeAndSingleThoughEveryDatagramComesTwice) {
+  const std::vector<Bytes> sent = datagrams_of_constant_rate();
+  for (std::size_t delay = 0; delay < 30; ++delay) {
+    std::vector<Bytes> heard;
+    for (std::size_t number = 0; number < sent.size(); ++number) {
+      heard.push_back(sent[number]);
+      if (number >= delay) heard.push_back(sent[number - delay]);
+    }
+    EXPECT_TRUE(data_that_passes(heard) == data_that_passes(sent)) << delay;
+  }
+}
+
+TEST(CopyFilter, PassesAllOfAFeedThatHasNoCopiesHoweverItIsCut) {
+  Bytes feed;
+  for (const Bytes& datagram : datagrams_of_constant_rate()) {
+    std::ranges::copy(datagram, std::back_inserter(feed));
+  }
+  for (const std::size_t size : {50, 188, 200, 1316, 1472, 16 * 188}) {
+    CopyFilter copies;
+    for (std::size_t at = 0; at + size <= feed.size(); at += size) {
+      ASSERT_FALSE(copies.is_copy(ByteView(feed).subspan(at, size))) << size << " at " << at;
     }
   }
 }

@@ -77,6 +77,12 @@ bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
   return false;
 }
 
+std::optional<Date> noted_holding(const Order& order, std::uint32_t recorder) {
+  const auto own = std::ranges::find(order.feeds(), recorder, &Order::Feed::recorder);
+  if (own == order.feeds().end() || own->held_since_ms() == 0) return std::nullopt;
+  return date_of_ms(own->held_since_ms());
+}
+
 bool note_holding(Order& order, std::uint32_t recorder, std::optional<Date> since) {
   const std::int64_t since_ms = since && !order.is_void() ? ms_of(*since) : 0;
   auto& feeds = *order.mutable_feeds();

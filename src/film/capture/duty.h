@@ -25,6 +25,9 @@ using Reach = std::function<bool(const FeedUrl&)>;
 bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
                 const std::set<std::uint32_t>& absent, Date now);
 
+// From when the order says that `recorder` holds a programme that has no format yet.
+std::optional<Date> noted_holding(const Order& order, std::uint32_t recorder);
+
 // Notes whether `recorder` holds some of a programme that has no format yet, so that nobody takes
 // its order for one that has recorded nothing. Returns whether the order has changed.
 bool note_holding(Order& order, std::uint32_t recorder, std::optional<Date> since);

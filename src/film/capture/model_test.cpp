@@ -373,7 +373,7 @@ class Model {
     chunk.mutable_cursor()->set_blank(own == Heard::kNothing);
     const std::uint64_t beaten = memory.proposal ? memory.proposal->highest_ballot() : 0;
     memory.proposal.emplace(memory.block, kVoters, Proposal::ballot_after(beaten, random_.next()),
-                            chunk, memory.deference.judge_old_logs(bid, date()));
+                            chunk, memory.deference.judge_old_logs(bid.joined_late(), date()));
     put_to_the_vote(recorder, memory.order);
   }
 

@@ -5,8 +5,13 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <future>
+
 #include "base/core/error.h"
 #include "base/os/descriptor.h"
+#include "base/os/test_support.h"
+#include "film/capture/feed/listener.h"
+#include "film/capture/test_feed.h"
 
 namespace kvod::capture {
 namespace {
@@ -14,11 +19,13 @@ namespace {
 // An address on loopback that is this process's own, since tests run side by side.
 FeedUrl own_url() { return {.address = {0x7F80'0000U + static_cast<unsigned>(getpid()), 5004}}; }
 
-void send_byte(std::uint8_t byte) {
+void send(const Bytes& datagram) {
   const os::Descriptor fd(socket(AF_INET, SOCK_DGRAM, 0));
   const Address to = own_url().address;
   const sockaddr_in at{AF_INET, htons(to.port), {htonl(to.ip)}};
-  ASSERT_EQ(sendto(fd.get(), &byte, 1, 0, reinterpret_cast<const sockaddr*>(&at), sizeof at), 1);
+  ASSERT_EQ(sendto(fd.get(), datagram.data(), datagram.size(), 0,
+                   reinterpret_cast<const sockaddr*>(&at), sizeof at),
+            std::ssize(datagram));
 }
 
 Bytes next_at(Tap& tap) {
@@ -30,15 +37,40 @@ TEST(Ports, OrdersShareAUnicastPortAndTheLastFreesIt) {
   Ports another_process(0);
   auto first = std::make_unique<Tap>(ports, own_url());
   auto second = std::make_unique<Tap>(ports, own_url());
-  send_byte(1);
+  send({1});
   EXPECT_EQ(next_at(*first), Bytes{1});
   first.reset();
-  send_byte(2);
+  send({2});
   EXPECT_EQ(next_at(*second), Bytes{1});
   EXPECT_EQ(next_at(*second), Bytes{2});
   EXPECT_THROW(Tap(another_process, own_url()), Error);
   second.reset();
   EXPECT_NO_THROW(Tap(another_process, own_url()));
+}
+
+TEST(Listener, ThatIsHeldUpAcrossTheEndReadsAllOfTheFeedBeforeItLetsGo) {
+  constexpr int kSent = 24;
+  const test::Feed feed = test::steady_feed(12);
+  const os::testing::TemporaryFolder folder;
+  Spool spool(folder / "spool", {}, {});
+  Ports ports(0);
+  std::promise<void> wake;
+  Listener listener(ports, own_url(), spool, [woken = wake.get_future().share()] {
+    woken.wait();
+    return Date();
+  });
+  for (int number = 0; number < kSent; ++number) send(feed[number].bytes);
+  EXPECT_FALSE(listener.may_let_go(false));
+  std::this_thread::sleep_for(std::chrono::milliseconds(1200));
+  EXPECT_FALSE(listener.may_let_go(false));
+  wake.set_value();
+  while (!listener.may_let_go(false)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  const auto is_picture = [](const FeedPacket& packet) {
+    return packet.coded && !packet.sound_track;
+  };
+  // The demultiplexer gives up the last two only at the silence.
+  EXPECT_GE(std::ranges::count_if(listener.take().packets(), is_picture), kSent - 2);
+  EXPECT_FALSE(listener.may_let_go(true));
 }
 
 TEST(Ports, ATapCountsWhatItsReaderWasTooSlowFor) {

@@ -56,6 +56,7 @@ Recorder::Recorder(Site site)
       taking_up_(repeat([this](const std::stop_token&) { take_up(); }, kBetweenLooksAtTheDate)),
       tending_(repeat([this](const std::stop_token& stop) {
         for_each_job([&](std::uint64_t id) { tend(id, stop); });
+        erase_spools(site_.folder, std::bind_front(&Recorder::is_spool_useless, this));
       })) {}
 
 // While the store is away the takes go on, by the orders as they were.
@@ -82,7 +83,10 @@ void Recorder::read(Orders& stored) {
     const std::uint64_t id = each.first;
     std::optional<Order> order = each.second;
     const auto take_a_place = [&, known = find(id)](Order& copy) {
-      return note_holding(copy, site_.recorder, known ? known->held_since() : std::nullopt) ||
+      // What was held before a restart may be in the spool, and only a take can tell.
+      const std::optional<Date> held = known && known->take ? known->take->figures().held_since
+                                                            : noted_holding(copy, site_.recorder);
+      return note_holding(copy, site_.recorder, held) ||
              deal_again(copy, site_.recorder, is_within_reach, absent, site_.date());
     };
     const std::string failure = failure_of([&] {
@@ -199,8 +203,9 @@ void Recorder::take_up() {
   std::vector<std::shared_ptr<Take>> ended;  // outlive the lock, since a take is slow to end
   const std::scoped_lock lock(mutex_);
   for (auto& [id, job] : jobs_) {
-    if (!names(job.order, site_.recorder) ||
-        !needs_a_take(job.order, site_.date(), job.held_since().has_value())) {
+    const bool has_heard =
+        noted_holding(job.order, site_.recorder) || (job.take && job.take->figures().held_since);
+    if (!names(job.order, site_.recorder) || !needs_a_take(job.order, site_.date(), has_heard)) {
       if (job.take) ended.push_back(std::move(job.take));
     } else if (job.take) {
       job.take->amend(job.order, servers_);
@@ -240,6 +245,14 @@ void Recorder::tend(std::uint64_t id, const std::stop_token& stop) {
     own.why_unfinished = failure;
     own.tend_at = steady_now() + kBetweenTries;
   });
+}
+
+// An order that is unknown, or seems to have been missed, may be back after a restore.
+bool Recorder::is_spool_useless(std::uint64_t id, Duration idle) const {
+  constexpr Duration kTimeToRestore = 24h;
+  const std::optional<Job> job = find(id);
+  if (job && job->take) return false;
+  return (job && job->order.has_finished_ms()) || idle > kTimeToRestore;
 }
 
 void Recorder::for_each_job(const std::function<void(std::uint64_t)>& work) const {

@@ -30,10 +30,6 @@ class Recorder {
     std::string why_unlisted;
     std::string why_unfinished;
     Time tend_at;
-
-    std::optional<Date> held_since() const {
-      return take ? take->figures().held_since : std::nullopt;
-    }
   };
 
   void follow(Orders& stored);
@@ -46,6 +42,7 @@ class Recorder {
   void stop_at_its_end(Orders& stored, Order& order) const;
   void list(std::uint64_t id);
   void tend(std::uint64_t id, const std::stop_token& stop);
+  bool is_spool_useless(std::uint64_t id, Duration idle) const;
   void for_each_job(const std::function<void(std::uint64_t)>& work) const;
   std::optional<Job> find(std::uint64_t id) const;
   void change(std::uint64_t id, const std::function<void(Job&)>& how);

@@ -9,6 +9,7 @@ namespace kvod::capture {
 struct Site {
   std::uint32_t recorder = 0;
   std::uint32_t ip = 0;
+  std::filesystem::path folder;  // for its spools
   ingest::Destination cluster;
   Directory in_file;  // the nodes of the cluster file
   // For any thread. It is empty until the store's members have told the date. A recorder takes up

@@ -17,7 +17,6 @@ namespace {
 constexpr Seconds kBetweenGlances = 0.03;  // at the feed
 constexpr Seconds kBetweenLooks = 0.15;    // at the servers
 constexpr Seconds kBetweenRollCalls = 1;
-constexpr Seconds kTimeToEmptyASocket = 1;
 constexpr Seconds kWorthTelling = 3;
 constexpr Seconds kLongestJoin = 10;  // in which a sound feed has a key frame
 
@@ -42,8 +41,10 @@ bool Take::Figures::is_late() const { return behind > kWorthTelling; }
 Take::Take(const Site& site, Ports& ports, Order order, ServerAddresses servers)
     : site_(site),
       ports_(ports),
+      spool_(spool_of(site.folder, order.id()), key_of(order), date_of_ms(order.from_ms())),
       began_(site.date()),
       order_(std::move(order)),
+      figures_{.held_since = noted_holding(order_, site.recorder)},
       servers_(std::move(servers)),
       thread_(std::bind_front(&Take::run, this)),
       watching_(std::bind_front(&Take::watch_voters, this)) {}
@@ -112,13 +113,17 @@ Troubles Take::troubles() const {
     troubles.push_back({"recording_at_risk", fmt::format("\"{}\" has no server to spare: {}", name,
                                                          fmt::join(unable_voters_, "; "))});
   }
+  if (const std::string why = spool_.failure(); !why.empty() && !figures.is_whole) {
+    troubles.push_back({"recording_at_risk",
+                        fmt::format("it has the backlog of \"{}\" only in memory: {}", name, why)});
+  }
   return troubles;
 }
 
 // Call it with the lock held.
 bool Take::is_joining_at(BlockIndex block) const {
   const Timeline timeline = timeline_of(order_);
-  return !hearing_.whole_until && began_ > date_of_ms(order_.format().live_since_ms()) &&
+  return !hearing_.has_joined && began_ > date_of_ms(order_.format().live_since_ms()) &&
          air_date(timeline, timeline.first_frame(block)) < after(began_, kLongestJoin);
 }
 
@@ -146,8 +151,12 @@ std::optional<Trouble> Take::trouble_of_hearing(const std::string& losses) const
 }
 
 void Take::note_stored(BlockIndex block, const Layout& own) {
+  const bool is_recalled = cutter_.arrival_of(own) < began_;
   const std::scoped_lock lock(mutex_);
-  if (heard_of(own.cursor) == Heard::kAll) hearing_.whole_until = block + 1;
+  if (heard_of(own.cursor) == Heard::kAll) {
+    hearing_.whole_until = block + 1;
+    hearing_.has_joined |= !is_recalled;
+  }
   hearing_.silent_track = own.silent_track;
   hearing_.unrecorded_sound = cutter_.unrecorded_sound();
 }
@@ -158,6 +167,7 @@ void Take::run(const std::stop_token& stop) {
       std::string failure;
       try {
         listen();
+        if (!std::exchange(has_recalled_, true)) recall(stop);
         await_format(stop);
         record(stop);
       } catch (const replication::Stopped&) {
@@ -198,24 +208,27 @@ void Take::watch_voters(const std::stop_token& stop) {
 void Take::listen() {
   const Order own = order();
   const bool is_needed = names(own, site_.recorder) && needs_its_feed(own, site_.date());
-  // A recorder that was held up across the end still has some of the programme in its socket.
-  if (is_needed) {
-    lets_go_at_.reset();
-  } else if (!lets_go_at_) {
-    lets_go_at_ = std::chrono::steady_clock::now() + to_duration(kTimeToEmptyASocket);
-  }
-  const bool has_more = listener_ && listener_->read_until() < lets_go_at_;
+  const bool has_more = listener_ && !listener_->may_let_go(is_needed);
   if (listener_) cutter_.add(listener_->take(), own);
   if (has_more || is_needed == (listener_ != nullptr)) return;
   std::unique_ptr<Listener> listener;
   if (is_needed) {
     const auto feed = std::ranges::find(own.feeds(), site_.recorder, &Order::Feed::recorder);
-    listener = std::make_unique<Listener>(ports_, FeedUrl::parse(feed->url()),
+    listener = std::make_unique<Listener>(ports_, FeedUrl::parse(feed->url()), spool_,
                                           [this] { return site_.date(); });
   }
   const std::scoped_lock lock(mutex_);
   listener_.swap(listener);
   failure_.clear();
+}
+
+// The listener keeps what comes meanwhile, and the cutter has had none of that yet.
+void Take::recall(const std::stop_token& stop) {
+  const Order own = order();
+  spool_.recall([&](FeedPacket packet) {
+    if (stop.stop_requested()) throw replication::Stopped();
+    cutter_.add(std::move(packet), own);
+  });
 }
 
 // The first recorder to store a format wins. The feed piles up meanwhile.
@@ -226,7 +239,10 @@ void Take::await_format(const std::stop_token& stop) {
     listen();
     const std::optional<Format> format =
         cutter_.survey(date_of_ms(own.from_ms()), own.stream_kbps());
-    if (!format) continue;
+    if (!format) {
+      hold(std::nullopt);
+      continue;
+    }
     const Date since = date_of_ms(format->live_since_ms());
     const bool is_wanted = format->live_since_ms() < own.until_ms();
     hold(is_wanted && !is_unrecordable_ ? std::optional(since) : std::nullopt);
@@ -265,6 +281,7 @@ void Take::record(const std::stop_token& stop) {
     }
     const recording::Sighting stored = store_block(block, cursor, stop);
     cursor = stored.cursor.value_or(cursor);
+    spool_.note_stored(heard_until(timeline_of(first), block + 1, cursor));
     block = stored.chosen_until > block + kWorthSkipping ? stored.chosen_until - 2 : block + 1;
     const std::scoped_lock lock(mutex_);
     figures_.blocks = block;
@@ -294,8 +311,8 @@ recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
 
     const Turn turn{from.writer() == site_.recorder, heard_of(from), heard_of(layout.cursor)};
     recording::Panel& panel = panel_.of(order(), servers(), site_.cluster.keys);
-    const bool is_given_up = ms_of(end) < order().disks_gone_ms();
-    const recording::Bid bid = bid_for(layout, site_.recorder, joined_late && !is_given_up);
+    const bool is_a_latecomer = joined_late && ms_of(end) >= order().disks_gone_ms();
+    const recording::Bid bid = bid_for(layout, site_.recorder, is_a_latecomer);
     recording::Sighting seen =
         panel.look(block, deference_.may_bid() ? std::optional(bid) : std::nullopt);
     const bool holds_back = deference_.holds_back(block, bid, seen.outcome, site_.date());
@@ -320,7 +337,7 @@ recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
       *chunk.mutable_cursor() = made->cursor;
     }
     if (std::optional<Cursor> chosen =
-            panel.propose(block, chunk, deference_.judge_old_logs(bid, site_.date()))) {
+            panel.propose(block, chunk, deference_.judge_old_logs(is_a_latecomer, site_.date()))) {
       note_stored(block, layout);
       const std::scoped_lock lock(mutex_);
       if (chosen->writer() == site_.recorder) {

@@ -36,6 +36,7 @@ class Take {
  private:
   // What this recorder has heard of the blocks that have been stored, whoever wrote them.
   struct Hearing {
+    bool has_joined = false;  // it has heard one whole since it began, and not just recalled it
     std::optional<BlockIndex> whole_until;  // the end of the last one that it had whole
     std::optional<int> silent_track;        // in the latest one, like the next
     std::optional<std::string> unrecorded_sound;
@@ -48,6 +49,7 @@ class Take {
   void watch_voters(const std::stop_token& stop);
   ServerAddresses servers() const;
   void listen();
+  void recall(const std::stop_token& stop);
   void await_format(const std::stop_token& stop);
   void hold(std::optional<Date> since);
   void record(const std::stop_token& stop);
@@ -56,10 +58,11 @@ class Take {
 
   const Site& site_;
   Ports& ports_;
+  Spool spool_;
+  bool has_recalled_ = false;
   Cutter cutter_;
   CurrentPanel panel_;
-  bool is_unrecordable_ = false;    // so it holds nothing against a call-off
-  std::optional<Time> lets_go_at_;  // of the feed, once the listener has read so far
+  bool is_unrecordable_ = false;  // so it holds nothing against a call-off
   Deference deference_;
   Date began_;
   mutable std::mutex mutex_;  // guards the next seven

@@ -267,10 +267,7 @@ class Ear {
             now = std::max(now, feed[next].at);
             unread = feed[next++].bytes;
           }
-          const std::size_t count = std::min(out.size(), unread.size());
-          std::ranges::copy(unread.first(count), out.begin());
-          unread = unread.subspan(count);
-          return count;
+          return give_from(unread, out);
         },
         [&] { return to_date(kBegins + now); });
     do {

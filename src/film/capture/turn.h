@@ -57,10 +57,10 @@ class Deference {
   // One that cannot reach most voters must not hold up one that can.
   bool may_bid() const { return in_touch_since_.has_value(); }
 
-  // A latecomer would put slates over a block that an old log has forgotten. But the voter that
+  // A latecomer would cut anew a block that an old log has forgotten. But the voter that
   // could tell may be gone for good, and to wait for ever would lose the rest of the programme.
-  recording::OldLogs judge_old_logs(const recording::Bid& own, Date now) const {
-    return own.joined_late() && now < after(in_touch_since_.value_or(now), kLongestOfALatecomer)
+  recording::OldLogs judge_old_logs(bool joined_late, Date now) const {
+    return joined_late && now < after(in_touch_since_.value_or(now), kLongestOfALatecomer)
                ? recording::OldLogs::kDoubted
                : recording::OldLogs::kBelieved;
   }

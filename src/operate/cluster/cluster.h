@@ -29,7 +29,7 @@ inline constexpr std::array kRoles{
     RoleFacts{Role::kRelay, "relay", 7440, 1},   RoleFacts{Role::kRecorder, "recorder", 7450, 2},
 };
 constexpr const RoleFacts& facts_of(Role role) { return kRoles[raw(role)]; }
-constexpr bool has_a_folder(Role role) { return role != Role::kRelay && role != Role::kRecorder; }
+constexpr bool has_a_folder(Role role) { return role != Role::kRelay; }
 
 // Written "server:3". Numbers count from 0 within a role, and are the ServerId or AccessId.
 struct NodeName {

@@ -37,6 +37,7 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
   const capture::Recorder recorder(
       {.recorder = id,
        .ip = node.address.ip,
+       .folder = node.folder,
        .cluster = {store, keys, cluster.all(cluster::Role::kServer).size()},
        .in_file = cluster.directory(),
        .agreed_date = [&clock] { return clock.date(io::Loop::now()); }});

@@ -42,20 +42,21 @@ Cutter::Block pack(const Order& order, BlockIndex block, const ingest::Recipe& r
 
 }  // namespace
 
-void Cutter::add(Backlog packets, const Order& order) {
-  while (!packets.empty()) {
-    FeedPacket packet = packets.pop();
-    // A recorder that joins during a dropout takes the recorded programme for one that is not sent.
-    if (packet.programme.stands_in && order.has_format() &&
-        packet.programme.number != order.format().programme()) {
-      continue;
-    }
-    if (!packet.sound_track) {
-      pictures_.add(std::move(packet));
-    } else {
-      unrouted_.push(std::move(packet));
-    }
+void Cutter::add(FeedPacket packet, const Order& order) {
+  // A recorder that joins during a dropout takes the recorded programme for one that is not sent.
+  if (packet.programme.stands_in && order.has_format() &&
+      packet.programme.number != order.format().programme()) {
+    return;
   }
+  if (!packet.sound_track) {
+    pictures_.add(std::move(packet));
+  } else {
+    unrouted_.push(std::move(packet));
+  }
+}
+
+void Cutter::add(Backlog packets, const Order& order) {
+  while (!packets.empty()) add(packets.pop(), order);
 }
 
 std::optional<Format> Cutter::survey(Date from, double stream_kbps) {
@@ -85,6 +86,13 @@ void Cutter::route_sound(const Format& format) {
   }
 }
 
+std::optional<Date> Cutter::arrival_of(const Layout& layout) {
+  for (const Layout::Frame& frame : layout.frames) {
+    if (frame.picture) return pictures_.first(0)[*frame.picture].stamp.arrival;
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> Cutter::unrecorded_sound() const {
   if (!unrecorded_) return std::nullopt;
   return fmt::format("PID {} ({})", unrecorded_->stream.pid, unrecorded_->stream.marks.language);
@@ -92,8 +100,10 @@ std::optional<std::string> Cutter::unrecorded_sound() const {
 
 void Cutter::wind_to(const Order& order, BlockIndex block, const Cursor& from) {
   route_sound(order.format());
-  pictures_.drop_through(static_cast<Ticks>(from.last_pts()));
   const Timeline timeline = timeline_of(order);
+  const auto last_pts = static_cast<Ticks>(from.last_pts());
+  pictures_.drop_through(last_pts);
+  pictures_.drop_stale(last_pts, heard_until(timeline, block, from));
   const Date on_air = air_date(timeline, timeline.first_frame(block));
   if (unrecorded_ && unrecorded_->last_heard < on_air - SoundReel::kMostSkew) unrecorded_.reset();
   const std::deque<Picture>& next = pictures_.first(1);

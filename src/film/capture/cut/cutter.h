@@ -18,6 +18,7 @@ class Cutter {
     int missing = 0;    // frames for which the feed had no picture
   };
 
+  void add(FeedPacket packet, const Order& order);
   void add(Backlog packets, const Order& order);
 
   // The format of a recording that begins at about `from`, once enough of the feed has come to
@@ -32,6 +33,8 @@ class Cutter {
   // Of the latest plan. What the feed cannot give is a still picture or the slate, and silence.
   Block cut(const Order& order, BlockIndex block, const Layout& layout);
 
+  // When the first picture of the latest plan came, if it has any.
+  std::optional<Date> arrival_of(const Layout& layout);
   // Names a stream of sound that came with the latest plan's block, and that no track has room for.
   std::optional<std::string> unrecorded_sound() const;
 

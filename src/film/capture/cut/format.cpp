@@ -211,14 +211,20 @@ Timeline timeline_of(const Order& order) {
   return timeline;
 }
 
+Key key_of(const Order& order) {
+  Key key{};
+  std::copy_n(order.key().begin(), std::min(order.key().size(), key.size()), key.begin());
+  return key;
+}
+
 Title title_of(const Order& order) {
   const auto& languages = order.format().audio_tracks();
   Title title{.id = TitleId{order.id()},
               .name = order.name(),
               .timeline = timeline_of(order),
+              .key = key_of(order),
               .audio_tracks = {languages.begin(), languages.end()},
               .film_id = order.film_id()};
-  std::ranges::copy(order.key(), title.key.begin());
   title.audio_traits.assign(languages.size(), {AudioCodec::kAac, 2});
   const Format& format = order.format();
   for (int track = 0; track < std::min(languages.size(), format.audio_sources_size()); ++track) {

@@ -12,6 +12,7 @@ std::optional<Format> find_format(PictureReel& reel, const Backlog& sound, Date 
 
 // These need an order that has its format. A recording ends with a whole block.
 Timeline timeline_of(const Order& order);
+Key key_of(const Order& order);
 Title title_of(const Order& order);  // its live edition
 Cursor first_cursor(const Order& order);
 // For the pictures as they are.

@@ -30,6 +30,11 @@ Date air_date(const Timeline& timeline, FrameIndex frame) {
   return after(timeline.extent.live_since.value_or(Date{}), timeline.time_of(frame));
 }
 
+Date heard_until(const Timeline& timeline, BlockIndex block, const Cursor& from) {
+  return air_date(timeline, timeline.first_frame(block)) -
+         std::chrono::milliseconds(from.lead_ms());
+}
+
 Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
                std::span<const Stamp> pictures, bool keeps_groups) {
   Layout layout{.cursor = from};

@@ -44,5 +44,7 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
                std::span<const Stamp> pictures, bool keeps_groups);
 
 Date air_date(const Timeline& timeline, FrameIndex frame);
+// About when the last of the feed came that belongs to the blocks before this one.
+Date heard_until(const Timeline& timeline, BlockIndex block, const Cursor& from);
 
 }  // namespace kvod::capture

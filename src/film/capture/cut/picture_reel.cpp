@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::int64_t kMostUnshown = 64;  // H.264 holds back 16 pictures, of two fields each
 constexpr std::size_t kLongestGroup = 600;
+constexpr Seconds kSameClock = 60;  // times that are further apart may have a jump between them
 
 bool is_key(const FeedPacket& packet) { return (packet.coded->flags & AV_PKT_FLAG_KEY) != 0; }
 
@@ -43,7 +44,6 @@ void PictureReel::drop_through(Ticks pts) {
   };
   // The clock may have jumped on the way there. But the other recorder may also have had a picture
   // that this one has lost, and then only the clock can tell.
-  constexpr Seconds kSameClock = 60;
   bool passed = false;
   drop_while([&](const Picture& picture) {
     const Ticks before = ticks_between(picture.stamp.pts, pts);
@@ -52,6 +52,15 @@ void PictureReel::drop_through(Ticks pts) {
     const bool undecodable = is_near && before < 0 && waits;
     return !std::exchange(passed, passed || before == 0) &&
            ((is_near && before >= 0) || (!undecodable && is_to_come()));
+  });
+}
+
+void PictureReel::drop_stale(Ticks pts, Date arrival) {
+  constexpr Seconds kLongestWait = 3;  // of a picture for its frame, after a jump of the clock
+  drop_while([&](const Picture& picture) {
+    const Seconds later = seconds_of(ticks_between(pts, picture.stamp.pts));
+    const bool follows = later > 0 && later < kSameClock;
+    return !follows && after(picture.stamp.arrival, kLongestWait) < arrival;
   });
 }
 
@@ -93,7 +102,7 @@ bool PictureReel::decode_one() {
 // The feed may have been only late. Then its pictures refer to those before the break, some of them
 // are shown before those, and the first may be the whole of one that was cut short.
 void PictureReel::resume_with(const FeedPacket& packet) {
-  if (std::exchange(codec_, packet.codec) != packet.codec) sent_.clear();
+  if (std::exchange(codec_, packet.codec) != packet.codec || packet.begins_afresh) sent_.clear();
   const auto repeated = std::ranges::find_if(sent_, [&](const Sent& sent) {
     return sent.packet.provisional && is_repeated_by(*sent.packet.coded, *packet.coded);
   });

@@ -17,6 +17,9 @@ class PictureReel {
   void drop_while(const std::function<bool(const Picture&)>& is_past);
   // The picture with this time has been recorded, and so have all before it.
   void drop_through(Ticks pts);
+  // This recorder may have missed that picture, and so much before it that the clock cannot tell
+  // which of its own are past. Those that came well before it are.
+  void drop_stale(Ticks pts, Date arrival);
 
   // Those that are not decoded yet, and those of the present group of pictures that are.
   std::vector<FeedPacket> coded() const;

@@ -11,11 +11,9 @@ namespace {
 
 namespace ts = media::ts;
 
-constexpr int kCounters = 16;
 constexpr int kPacketsInADatagram = 7;
 constexpr std::uint8_t kErrorBit = 0x80;  // a receiver sets it where it could not mend a packet
 constexpr std::uint8_t kScramblingBits = 0xC0;
-constexpr std::size_t kRemembered = 256;  // packets, and losses
 
 // The discontinuity_indicator, which a splicer sets.
 bool declares_a_leap(ByteView packet) {
@@ -42,7 +40,9 @@ void Continuity::pass(ByteView packet, std::int64_t origin, Bytes& out) {
   const std::size_t hash = hash_of(ts::payload_of(packet)) + counter;
   const auto doubtful = static_cast<int>(doubtful_.size());
   const int surplus = (counter_.value_or(0) + doubtful + 1 + kCounters - counter) % kCounters;
-  if (std::ranges::count(latest_, hash) > 0) {
+  if (const auto known = std::ranges::find(latest_, hash); known != latest_.end()) {
+    // Filler that had been forgotten would be taken for new, even in a copy.
+    std::rotate(known, known + 1, latest_.end());
     weigh_a_repeat(packet, surplus);
     if (doubtful_.size() > kRemembered) {
       were_copies_ = false;

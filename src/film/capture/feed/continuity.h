@@ -14,6 +14,9 @@ enum class Loss : std::uint8_t { kNone, kBefore, kWithin };
 // A position counts the bytes that have been passed on, of all PIDs.
 class Continuity {
  public:
+  static constexpr int kCounters = 16;
+  static constexpr std::size_t kRemembered = 256;  // packets, and losses
+
   // Adds the transport packet to `out`, which begins at the position `origin`, unless it is a copy.
   void pass(ByteView packet, std::int64_t origin, Bytes& out);
   // Adds the packets that are held because they may be copies, unless the last such were.

@@ -6,8 +6,9 @@
 
 namespace kvod::capture {
 
-Listener::Listener(Ports& ports, const FeedUrl& url, std::function<Date()> date)
+Listener::Listener(Ports& ports, const FeedUrl& url, Spool& spool, std::function<Date()> date)
     : url_(url),
+      spool_(spool),
       date_(std::move(date)),
       tap_(ports, url),
       thread_(std::bind_front(&Listener::listen, this)) {}
@@ -28,6 +29,16 @@ std::string Listener::losses() const {
   if (dropped == 0 && failures_ == 0) return "";
   return fmt::format("; it was too slow for {} datagrams, and its reader has failed {} times",
                      dropped, failures_);
+}
+
+bool Listener::may_let_go(bool is_needed) {
+  constexpr std::chrono::seconds kTimeToEmptyASocket{1};
+  if (is_needed) {
+    needed_until_.reset();
+    return false;
+  }
+  needed_until_ = needed_until_.value_or(std::chrono::steady_clock::now() + kTimeToEmptyASocket);
+  return read_until_.load() >= needed_until_;
 }
 
 // Whatever one feed holds, it must not end the process, which records others too.
@@ -70,8 +81,11 @@ std::optional<Bytes> Listener::next_in_order(const std::stop_token& stop) {
     if (!next) {
       rtp_.give_up_waiting();
     } else if (url_.source == 0 || next->sender == url_.source) {
-      if (!url_.is_rtp && !is_rtp_of_mpeg_ts(next->bytes)) return std::move(next->bytes);
-      rtp_.add(next->bytes, next->arrival);
+      if (url_.is_rtp || is_rtp_of_mpeg_ts(next->bytes)) {
+        rtp_.add(next->bytes, next->arrival);
+      } else if (!copies_.is_copy(next->bytes)) {
+        return std::move(next->bytes);
+      }
     }
   }
 }
@@ -79,14 +93,13 @@ std::optional<Bytes> Listener::next_in_order(const std::stop_token& stop) {
 std::size_t Listener::receive(std::span<std::uint8_t> out, const std::stop_token& stop) {
   while (unread_.empty()) {
     std::optional<Bytes> next = next_in_order(stop);
+    if (next && next->empty()) continue;  // which is no silence
+    spool_.add(date_(), next ? ByteView(*next) : ByteView());
     if (!next) return 0;
     datagram_ = std::move(*next);
     unread_ = datagram_;
   }
-  const std::size_t count = std::min(out.size(), unread_.size());
-  std::ranges::copy(unread_.first(count), out.begin());
-  unread_ = unread_.subspan(count);
-  return count;
+  return give_from(unread_, out);
 }
 
 }  // namespace kvod::capture

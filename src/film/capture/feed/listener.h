@@ -4,23 +4,27 @@
 #include <thread>
 
 #include "film/capture/feed/backlog.h"
+#include "film/capture/feed/copy_filter.h"
 #include "film/capture/feed/port.h"
 #include "film/capture/feed/rtp.h"
+#include "film/capture/feed/spool.h"
 
 namespace kvod::capture {
 
 // Hears one feed on a thread of its own, so that no wait of the recorder's loses a datagram.
 class Listener {
  public:
-  // Keeps the reference. Throws Error.
-  Listener(Ports& ports, const FeedUrl& url, std::function<Date()> date);
+  // Keeps the references. Throws Error.
+  Listener(Ports& ports, const FeedUrl& url, Spool& spool, std::function<Date()> date);
 
-  // What has come since the last call. From any thread, like the next three.
+  // What has come since the last call. From any thread, like the next two.
   Backlog take();
-  Time read_until() const { return read_until_; }  // all that came before has been read
   std::optional<Date> last_picture() const;
   // What this recorder has itself lost of the feed, in words. Empty if nothing.
   std::string losses() const;
+  // Whether the feed is not needed, and all that came while it was has been read. A recorder that
+  // was held up across the end still has some of the programme in its socket. For one thread.
+  bool may_let_go(bool is_needed);
 
  private:
   void listen(const std::stop_token& stop);
@@ -29,12 +33,15 @@ class Listener {
   std::size_t receive(std::span<std::uint8_t> out, const std::stop_token& stop);
 
   FeedUrl url_;
+  Spool& spool_;
   std::function<Date()> date_;
   Tap tap_;
   RtpSequencer rtp_;
+  CopyFilter copies_;
   Bytes datagram_;
   ByteView unread_;
-  std::atomic<Time> read_until_;
+  std::atomic<Time> read_until_;  // all that came before has been read
+  std::optional<Time> needed_until_;
   mutable std::mutex mutex_;  // guards the next three
   Backlog heard_;
   std::optional<Date> last_picture_;

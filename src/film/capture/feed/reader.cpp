@@ -21,6 +21,13 @@ std::vector<const AVStream*> streams_of(const AVFormatContext& format, const AVP
 
 }  // namespace
 
+std::size_t give_from(ByteView& unread, std::span<std::uint8_t> out) {
+  const std::size_t count = std::min(out.size(), unread.size());
+  std::ranges::copy(unread.first(count), out.begin());
+  unread = unread.subspan(count);
+  return count;
+}
+
 // FFmpeg asks again for each packet that it gives up at the end, and must not wait each time.
 FeedReader::FeedReader(av::Source source, std::function<Date()> date)
     : date_(std::move(date)),
@@ -170,7 +177,9 @@ bool FeedReader::label(const AVStream& stream, FeedPacket& packet) {
   packet.lineup = lineup_;
   packet.codec = stream.codecpar->codec_id;
   picture_pid_ = picture_of(*first).value_or(-1);
-  return packet.sound_track || stream.id == picture_pid_;
+  if (stream.id != picture_pid_) return packet.sound_track.has_value();
+  packet.begins_afresh = !std::exchange(has_given_a_picture_, true);
+  return true;
 }
 
 }  // namespace kvod::capture

@@ -37,7 +37,11 @@ struct FeedPacket {
   // It was given up at a break in the feed. If it was not whole, and the rest comes, it comes
   // again.
   bool provisional = false;
+  bool begins_afresh = false;  // a reader's first picture, which follows from no earlier reader's
 };
+
+// Moves as much as fits from the front of `unread`, as a reader's source must.
+std::size_t give_from(ByteView& unread, std::span<std::uint8_t> out);
 
 // Takes MPEG-TS apart as it comes, with no probing, so that it holds nothing back for long.
 class FeedReader {
@@ -72,6 +76,7 @@ class FeedReader {
   av::Source source_;
   Date heard_at_;
   bool is_silent_ = false;
+  bool has_given_a_picture_ = false;
   std::deque<FeedPacket> unlabelled_;
   std::optional<int> programme_number_;  // of the last packet that was labelled
   std::shared_ptr<const Lineup> lineup_;

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "film/capture/feed/reader.h"
+#include "film/capture/order.pb.h"
+
+namespace kvod::capture {
+
+// A copy on disk of what a recorder has heard for one order and not yet seen stored, so that a
+// restart loses none of it. It writes on a thread of its own, so that a slow, full or broken disk
+// costs only the copy. Each piece is a sealed file, named by the date of its last datagram.
+class Spool {
+ public:
+  static constexpr std::uint64_t kMostBytes = 1 << 30;  // past this, the oldest pieces go
+
+  // `from` is the programme's start.
+  Spool(std::filesystem::path folder, const Key& key, Date from,
+        std::uint64_t most_bytes = kMostBytes);
+
+  // Reads what earlier runs left. A break in the feed ends each run, and stands for a lost piece.
+  void recall(const std::function<void(FeedPacket)>& use) const;
+
+  // All three are for any thread, and never wait for the disk.
+  void add(Date arrival, ByteView datagram);  // empty at a silence
+  void note_stored(Date until);
+  std::string failure() const;  // empty if the last piece was written
+
+ private:
+  using Name = std::int64_t;
+
+  std::filesystem::path path_of(Name piece) const;
+  std::optional<SpoolPiece> read(Name piece) const;
+  void keep(const std::stop_token& stop);
+  void write(SpoolPiece piece);
+  void trim(Date stored_until);
+  void sync();
+
+  const std::filesystem::path folder_;
+  const Key key_;
+  const std::uint64_t most_bytes_;
+  const std::map<Name, std::uint64_t> inherited_;  // the size of each
+  std::map<Name, std::uint64_t> on_disk_;          // like the next three, only for the thread
+  std::uint64_t bytes_ = 0;
+  Name last_written_ = 0;  // or 0 if the next piece does not follow it
+  Name last_synced_ = 0;
+  mutable std::mutex mutex_;  // guards the next four
+  SpoolPiece unwritten_;
+  std::size_t unwritten_bytes_ = 0;
+  Date stored_until_;
+  std::string failure_;
+  std::jthread thread_;  // last, so that it ends first
+};
+
+// Where an order's spool is, in a recorder's folder.
+std::filesystem::path spool_of(const std::filesystem::path& folder, std::uint64_t order);
+
+// Erases each spool in a recorder's folder that is of no more use. `idle` is since it last changed.
+void erase_spools(const std::filesystem::path& folder,
+                  const std::function<bool(std::uint64_t order, Duration idle)>& is_useless);
+
+}  // namespace kvod::capture

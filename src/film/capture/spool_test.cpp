@@ -1,0 +1,109 @@
+#include "film/capture/feed/spool.h"
+
+#include <fstream>
+
+#include "base/os/test_support.h"
+#include "film/capture/test_feed.h"
+
+namespace kvod::capture::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class ASpool : public testing::Test {
+ protected:
+  Spool open(const Key& key = {1}) const {
+    return {spool_of(folder.path(), 7), key, to_date(kBegins), most_bytes};
+  }
+
+  // One life of a recorder.
+  void hear(int from, int until, Seconds stored_until = 0) {
+    Spool spool = open();
+    spool.note_stored(to_date(kBegins + stored_until));
+    for (int number = from; number < until; ++number) {
+      spool.add(to_date(kBegins + feed[number].at), feed[number].bytes);
+    }
+  }
+
+  std::vector<int> recalled(const Key& key = {1}) const {
+    PictureReel reel;
+    open(key).recall([&](FeedPacket packet) {
+      if (!packet.sound_track) reel.add(std::move(packet));
+    });
+    std::vector<int> pictures;
+    for (const Picture& picture : reel.first(kPictures)) {
+      pictures.push_back(number_on(*picture.frame));
+      EXPECT_NEAR(to_seconds(picture.stamp.arrival - to_date(kBegins)),
+                  kCadence.time_of(pictures.back()), 0.1);
+    }
+    return pictures;
+  }
+
+  std::set<fs::path> pieces() const {
+    return {fs::directory_iterator(spool_of(folder.path(), 7)), fs::directory_iterator()};
+  }
+
+  const os::testing::TemporaryFolder folder;
+  const Feed feed = steady_feed(12);
+  std::uint64_t most_bytes = Spool::kMostBytes;
+};
+
+TEST_F(ASpool, GivesEachRunToItsLastPictureAndNoneThatLacksItsKeyFrame) {
+  hear(0, 50);
+  hear(65, 100);
+  std::vector<int> expected = numbers(0, 100);
+  expected.erase(expected.begin() + 50, expected.begin() + 72);
+  EXPECT_EQ(recalled(), expected);
+  EXPECT_EQ(recalled(), expected);
+  EXPECT_THAT(recalled({2}), testing::IsEmpty());
+}
+
+TEST_F(ASpool, LosesOnlyThePiecesThatAreTorn) {
+  hear(0, 24);
+  const std::set<fs::path> torn = pieces();
+  hear(24, 48);
+  for (const std::uint64_t bytes : {100, 40, 3, 0}) {
+    for (const fs::path& piece : torn) resize_file(piece, bytes);
+    EXPECT_EQ(recalled(), numbers(24, 48));
+  }
+}
+
+TEST_F(ASpool, KeepsTenSecondsBeforeWhatIsYetToBeStored) {
+  hear(0, 24);
+  hear(24, 48);
+  hear(48, 72, 10 + kCadence.time_of(24));
+  EXPECT_EQ(recalled(), numbers(24, 72));
+}
+
+TEST_F(ASpool, DropsItsOldestPiecesWhenItIsFull) {
+  hear(0, 48);
+  const std::set<fs::path> oldest = pieces();
+  hear(48, 72);
+  most_bytes = 0;
+  for (const fs::path& piece : pieces()) {
+    most_bytes += oldest.contains(piece) ? 0 : file_size(piece);
+  }
+  hear(72, 73);
+  EXPECT_EQ(recalled(), numbers(48, 73));
+}
+
+TEST_F(ASpool, SaysWhyItCannotWrite) {
+  std::ofstream(spool_of(folder.path(), 7)) << "in its way";
+  Spool spool = open();
+  spool.add(to_date(kBegins), feed[0].bytes);
+  while (spool.failure().empty()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  EXPECT_THAT(spool.failure(), testing::HasSubstr("Not a directory"));
+}
+
+TEST_F(ASpool, IsErasedWithoutAnybodyElsesFiles) {
+  hear(0, 24);
+  const fs::path notes = spool_of(folder.path(), 7) / "notes";
+  std::ofstream(notes) << "somebody's";
+  erase_spools(folder.path(), [](std::uint64_t order, Duration) { return order != 7; });
+  EXPECT_EQ(recalled(), numbers(0, 24));
+  erase_spools(folder.path(), [](std::uint64_t order, Duration) { return order == 7; });
+  EXPECT_EQ(pieces(), std::set{notes});
+}
+
+}  // namespace
+}  // namespace kvod::capture::test
