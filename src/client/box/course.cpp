@@ -39,6 +39,12 @@ Piece Course::picture(int number) const {
 
 Time Course::picture_due(int number) const { return start + number * period(*this); }
 
+Time Course::passes(int number) const {
+  const BlockIndex covered = std::abs(picture(number).index - timeline->block_of(frame));
+  const Duration takes = to_duration((covered + 1) * timeline->block_length() / std::abs(speed));
+  return std::min(picture_due(number), start + takes);
+}
+
 int Course::picture_number(Time now) const {
   return static_cast<int>((now - start) / period(*this));
 }

@@ -28,6 +28,9 @@ struct Course {
   // A scan's pictures count from 0.
   Piece picture(int number) const;
   Time picture_due(int number) const;
+  // When the scan's speed takes it past a picture. That is when the picture is due, or sooner for
+  // a rewind's last, whose stride is short.
+  Time passes(int number) const;
   int picture_number(Time now) const;
   int last_picture() const;
   bool meets_live_edge() const;  // before the film's end

@@ -164,10 +164,13 @@ void Playout::showing(Time now, FrameIndex frame) {
   }
 }
 
-void Playout::hold() { held_until_ = last_picture_at_ + kScanSilence; }
+void Playout::hold() { held_until_ = last_picture_at_ + kScanSilence - margin_.at(scanned_at_); }
 
 void Playout::advance(Time now) {
-  if (now - kFrozen > deadline()) return interrupt(now, deadline());
+  if (const Time due = deadline(); now > due) {
+    margin_.note(now, now - due);
+    if (now - due > kFrozen) return interrupt(now, due);
+  }
   if (phase_ == Phase::kPlaying) play(now);
   if (phase_ == Phase::kScanning) scan(now);
   if (now >= interrupts_at() && phase_ != Phase::kEnded) interrupt(now, now);
@@ -218,7 +221,7 @@ bool Playout::rebuffers(Time now) const {
 }
 
 // A late picture is shown until a later one can be, so the scan keeps its speed. One that is too
-// late for that is left out, unless it is the last.
+// late for that is left out. If that is the last, the scan still ends once it has come, with a gap.
 void Playout::scan(Time now) {
   scanned_at_ = now;
   if (now < held_until_) return;
@@ -229,16 +232,23 @@ void Playout::scan(Time now) {
   };
   const auto called_off = [this] { return gap_since_ && held_until_ != Time{}; };
   for (int number = due; number >= next_picture_ && !called_off(); --number) {
-    if (number < last && now > course_.picture_due(number) + kScanLag) break;
+    const bool too_late = now > course_.passes(number) + kScanLag;
+    if (too_late && number < last) break;
     if (const ClientBuffer::Slot* slot = buffer_.whole(course_.picture(number))) {
       next_ = frame_of(number);
-      present(*slot, next_, next_, now, now);
+      if (too_late) {
+        report_gap(now, next_, 1, slot->piece);
+        gap_since_.reset();
+      } else {
+        present(*slot, next_, next_, now, now);
+      }
       next_picture_ = number + 1;
       last_picture_at_ = now;
     }
   }
   const bool all_named = called_off() && last_picture_at_ >= course_.picture_due(last);
-  if (!all_named && next_picture_ <= due && now >= last_picture_at_ + kScanSilence) {
+  if (!all_named && next_picture_ <= due &&
+      now + margin_.at(now) >= last_picture_at_ + kScanSilence) {
     if (!gap_since_) gap_since_ = now;
     report_gap(now, frame_of(due), 1, course_.picture(due));
     next_picture_ = std::min(due + 1, last);
@@ -289,9 +299,9 @@ std::string_view Playout::why_lost(Piece piece) const {
 
 Duration Playout::stall_allowance(Time now) {
   std::erase_if(stalls_, [&](const Stall& stall) { return stall.ended + kStallWindow < now; });
-  Duration allowance = kStallBudget;
+  Duration allowance = kStallBudget - margin_.at(now);
   for (const Stall& stall : stalls_) allowance -= stall.length;
-  return allowance;
+  return std::max(allowance, Duration::zero());
 }
 
 void Playout::end_stall(Time now) {

@@ -7,6 +7,7 @@
 #include "client/box/observer.h"
 #include "client/box/reception.h"
 #include "client/box/screen_tracker.h"
+#include "client/box/timer_margin.h"
 
 namespace kvod::box {
 
@@ -132,6 +133,7 @@ class Playout {
   FrameIndex spell_from_ = 0;  // where the present run of gaps began
   FrameIndex unnamed_ = 0;     // frames before the next that were lost, and are yet to be named
   std::vector<Stall> stalls_;  // the recent ones
+  TimerMargin margin_;
 
   int next_picture_ = 0;
   Time scanned_at_;

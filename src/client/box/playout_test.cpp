@@ -119,7 +119,7 @@ TEST_F(PlayoutTest, AScanKeepsItsSpeedPastALostPicture) {
   EXPECT_THAT(log, ElementsAre("120-120 at 0", "168-168 at 240", "264-264 at 720"));
 }
 
-TEST_F(PlayoutTest, AScanLeavesOutAPictureThatIsOverASecondLateUnlessItIsTheLast) {
+TEST_F(PlayoutTest, AScanLeavesOutAPictureThatIsOverASecondLate) {
   hold(wire::Track::kScan, {87});
   playout.begin(now, {1, CommandKind::kScan, 1044, 8});
   run_until(1300ms);
@@ -127,8 +127,34 @@ TEST_F(PlayoutTest, AScanLeavesOutAPictureThatIsOverASecondLateUnlessItIsTheLast
   EXPECT_THAT(log, ElementsAre("1044-1044 at 0"));
   hold(wire::Track::kScan, {95});
   run_until(2500ms);
+  EXPECT_EQ(playout.phase(), Playout::Phase::kScanning);
   hold(wire::Track::kScan, {99});
-  EXPECT_THAT(log, ElementsAre("1044-1044 at 0", "1140-1140 at 1300", "1188-1188 at 2500"));
+  EXPECT_THAT(log, ElementsAre("1044-1044 at 0", "1140-1140 at 1300", "gap 1188-1188"));
+  EXPECT_EQ(playout.phase(), Playout::Phase::kEnded);
+}
+
+TEST_F(PlayoutTest, ARewindsLastPictureIsLateFromWhenItsSpeedHadPassedIt) {
+  hold(wire::Track::kScan, {5, 1});
+  playout.begin(now, {1, CommandKind::kScan, 60, -8});
+  run_until(1450ms);
+  hold(wire::Track::kScan, {0});
+  EXPECT_THAT(log, ElementsAre("60-60 at 0", "12-12 at 240", "gap 0-0"));
+  EXPECT_EQ(playout.phase(), Playout::Phase::kRewound);
+  EXPECT_EQ(playout.place(), 0);
+}
+
+TEST_F(PlayoutTest, ABoxWhoseTimersAllRunLateStillNamesItsGapWithinTwoSeconds) {
+  hold(wire::Track::kPlay, {0, 1, 2});
+  playout.begin(now, {});
+  while (!playout.in_gap()) playout.advance(now = playout.deadline() + 600ms);
+  EXPECT_LE(now, Time(36 * 40ms + 2s));
+}
+
+TEST_F(PlayoutTest, AScanWhoseTimersAllRunLateStillNamesItsGapWithinTwoSeconds) {
+  hold(wire::Track::kScan, {0});
+  playout.begin(now, {1, CommandKind::kScan, 0, 8});
+  while (!playout.in_gap()) playout.advance(now = playout.deadline() + 500ms);
+  EXPECT_LE(now, Time(2s));
 }
 
 TEST_F(PlayoutTest, ARewindEndsOnTheFirstFrame) {

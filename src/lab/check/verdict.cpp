@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
@@ -39,6 +40,7 @@ void Verdict::mark_checked(Promise promise) {
 void Verdict::add(Violation violation) {
   mark_checked(violation.promise);
   ++*counts[raw(violation.promise)];
+  ++by_second[{violation.promise, std::llround(std::floor(violation.t))}];
   keep_example(examples, std::move(violation));
 }
 
@@ -48,6 +50,7 @@ void Verdict::merge(const Verdict& other) {
       counts[promise] = counts[promise].value_or(0) + *other.counts[promise];
     }
   }
+  for (const auto& [when, count] : other.by_second) by_second[when] += count;
   for (const Violation& example : other.examples) keep_example(examples, example);
   if (too_light.empty()) too_light = other.too_light;
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -43,6 +44,8 @@ struct Verdict {
 
   // By promise; absent where nothing could be checked.
   std::array<std::optional<std::uint64_t>, kPromiseNames.size()> counts;
+  // By promise and the second in which they happened.
+  std::map<std::pair<Promise, std::int64_t>, std::uint64_t> by_second;
   std::vector<Violation> examples;  // the earliest of each promise, in order of time
   std::string too_light;            // why the run proves nothing, if it does not
 

@@ -121,6 +121,14 @@ Json json_of(const Purchase& purchase) {
           {"cost", std::round(purchase.cost)}};
 }
 
+Json violations_by_second(const Verdict& verdict) {
+  Json json = Json::object();
+  for (const auto& [when, count] : verdict.by_second) {
+    json[std::string(kPromiseNames.at(raw(when.first)))].push_back({when.second, count});
+  }
+  return json;
+}
+
 }  // namespace
 
 Json verdict_json(const Verdict& verdict) {
@@ -150,6 +158,7 @@ Json report_json(const Report& report) {
   add_multicast(report, json);
   add_playback(report, json);
   json.update(verdict_json(report.verdict));
+  json["violations_by_second"] = violations_by_second(report.verdict);
   for (const Baseline& baseline : report.baselines) {
     json["baselines"][baseline.key] = {
         {"server_streams_mean", figures.mean(baseline.server_streams)},
