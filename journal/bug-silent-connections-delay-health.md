@@ -11,4 +11,5 @@ The library's backlog of 5 had to rise too, since deferred connections count aga
 
 **Test.** `test_silent_connections_do_not_delay_a_nodes_health`, which was expected to fail.
 
-**What is left.** A connection that sends part of a request still holds a thread. A larger pool would only move the limit. The test has that case, and it is expected to fail.
+**Part of a request** still held a thread. So each connection that speaks now has its own, up to 256, and takes one of the four turns only when its head has come.
+That starts a thread for each request, and moves the limit from 4 connections to 256. The test now opens 100 and allows 10 s, where 8 and 1 s judged the machine's speed.

@@ -143,13 +143,12 @@ def test_players_show_every_frame_of_ingests_own_encoding(cluster, tmp_path):
         assert decode_numbers(*flags, "-i", url) == list(range(4 * FPS))
 
 
-@pytest.mark.parametrize("said", [b"", pytest.param(
-    b"G", marks=pytest.mark.xfail(reason="each holds a thread", raises=AssertionError))])
+@pytest.mark.parametrize("said", [b"", b"G"])
 def test_silent_connections_do_not_delay_a_nodes_health(cluster, said):
     host, port = cluster.nodes["access:0"]["second_address"].split(":")
     with contextlib.ExitStack() as stack:
         began = time.monotonic()
-        for _ in range(8):
+        for _ in range(100):
             stack.enter_context(socket.create_connection((host, port))).sendall(said)
         cluster.http("access:0", "/health")
-        assert time.monotonic() - began < 1
+        assert time.monotonic() - began < 10, "a second for every four would be 25"

@@ -1,5 +1,10 @@
 #include "base/http/server.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <future>
+#include <list>
+
 #include "base/core/error.h"
 #include "base/http/streams.h"
 #include "base/tls/credentials.h"
@@ -15,14 +20,39 @@ std::optional<std::uint8_t> peek(const httplib::Stream& connection) {
   return byte;
 }
 
+// A thread for each connection, so that silent ones hold up no other.
+class Connections final : public httplib::TaskQueue {
+ public:
+  void enqueue(std::function<void()> serve) override {
+    using namespace std::chrono_literals;
+    const auto has_ended = [](const auto& each) {
+      return each.wait_for(0s) == std::future_status::ready;
+    };
+    for (open_.remove_if(has_ended); open_.size() >= kMostOpen; open_.remove_if(has_ended)) {
+      open_.front().wait_for(10ms);
+    }
+    try {
+      open_.push_back(std::async(std::launch::async, serve));
+    } catch (const std::system_error&) {
+      serve();  // the machine has no thread to spare
+    }
+  }
+  void shutdown() override { open_.clear(); }
+
+ private:
+  static constexpr std::size_t kMostOpen = 256;  // a quarter of the usual limit on open files
+
+  std::list<std::future<void>> open_;
+};
+
 }  // namespace
 
 Server::Server(std::size_t threads, const KeyRing& secret)
-    : tls_(SSL_CTX_new(TLS_server_method()), SSL_CTX_free) {
+    : tls_(SSL_CTX_new(TLS_server_method()), SSL_CTX_free), free_turns_(threads) {
   tls::use_credentials(tls_.get(), tls::derive_credentials(secret));
   SSL_CTX_set_min_proto_version(tls_.get(), TLS1_3_VERSION);
   SSL_CTX_set_num_tickets(tls_.get(), 0);
-  new_task_queue = [threads] { return new httplib::ThreadPool(threads); };
+  new_task_queue = [] { return new Connections; };
   set_tcp_nodelay(true);
   // The library's default, SO_REUSEPORT, would let a second copy of a node listen here too.
   set_socket_options([](int socket) {
@@ -61,6 +91,18 @@ bool Server::process_and_close_socket(socket_t socket) {
   return served;
 }
 
+void Server::await_turn() {
+  std::unique_lock lock(mutex_);
+  turn_ended_.wait(lock, [this] { return free_turns_ > 0; });
+  --free_turns_;
+}
+
+void Server::end_turn() {
+  const std::scoped_lock lock(mutex_);
+  ++free_turns_;
+  turn_ended_.notify_one();
+}
+
 bool Server::serve(httplib::Stream& connection) {
   const Time give_up = std::chrono::steady_clock::now() + kTimeForHead;
   const std::optional<std::uint8_t> first = peek(connection);
@@ -72,8 +114,14 @@ bool Server::serve(httplib::Stream& connection) {
   }
   BoundedStream stream(tls ? &*tls : &connection, give_up);
   bool closed = false;
+  bool is_handled = false;
+  const absl::Cleanup make_way = [&] {
+    if (is_handled) end_turn();
+  };
   return process_request(stream, true, closed, [&](httplib::Request& request) {
     stream.end_head();
+    await_turn();
+    is_handled = true;
     request.ranges.clear();  // each would draw another copy of the answer
     request.ssl = tls ? tls->session() : nullptr;
   });

@@ -2,7 +2,9 @@
 
 #include <httplib.h>
 
+#include <condition_variable>
 #include <memory>
+#include <mutex>
 #include <thread>
 
 #include "base/core/address.h"
@@ -16,6 +18,7 @@ namespace kvod::http {
 // it speaks plain HTTP to anybody, and TLS to those who prove that they hold `secret`.
 class Server final : public httplib::Server {
  public:
+  // `threads` is how many requests are handled at once. One that has yet to arrive takes none.
   Server(std::size_t threads, const KeyRing& secret);
   ~Server() override;
 
@@ -27,8 +30,14 @@ class Server final : public httplib::Server {
  private:
   bool process_and_close_socket(socket_t socket) override;
   bool serve(httplib::Stream& connection);
+  void await_turn();
+  void end_turn();
 
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> tls_;
+  // GCC 12's std::counting_semaphore can miss a wake-up.
+  std::mutex mutex_;
+  std::condition_variable turn_ended_;
+  std::size_t free_turns_;
   std::thread thread_;
 };
 
