@@ -12,3 +12,6 @@ A player that is showing the last frames of a film is still waited for, since it
 
 **Wrong guesses.** I first put the failure down to the starved machine. Closing our end of the link did end mpv, 11 times in 11.
 I did not take that cure: it is also mpv's order to quit, so it could turn a failure's exit status into 0, and it does nothing for ffplay.
+
+**At the film's end.** mpv says on its link whether it is paused. One that is not, and whose picture has stood for 10 s, is now killed (`test_at_the_films_end_mpv_is_waited_for_only_if_it_is_paused`).
+ffplay says nothing, so it is still waited for. The wait also used `pidfd_open` unchecked: without that call, a player that had quit counted as failed. It now asks `waitid`.

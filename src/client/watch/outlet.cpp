@@ -4,12 +4,12 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <climits>
 #include <csignal>
 #include <cstdlib>
+#include <thread>
 #include <vector>
 
 #include "base/os/spawn.h"
@@ -37,14 +37,33 @@ const std::vector<std::string> kFfplay{
 // mpv keeps its last few pictures back until more follow, so at a film's end it stops short.
 constexpr Duration kRunDryAfter = std::chrono::seconds(1);
 
+constexpr Duration kTimeToEnd = std::chrono::seconds(5);
+
+// The player is left to be reaped. One that cannot be waited for has gone.
+bool ends_within(pid_t player, Duration patience) {
+  const auto give_up = std::chrono::steady_clock::now() + patience;
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+    siginfo_t end{};
+    if (::waitid(P_PID, player, &end, WEXITED | WNOWAIT | WNOHANG) < 0 || end.si_pid != 0) {
+      return true;
+    }
+    if (std::chrono::steady_clock::now() >= give_up) return false;
+  }
+}
+
 // mpv 0.35 can spin for ever as it shuts down, deaf to SIGTERM. Returns false if it was killed.
 bool await_end(pid_t player) {
-  constexpr int kPatienceMs = 5000;
-  const os::Descriptor process(static_cast<int>(::syscall(SYS_pidfd_open, player, 0)));
-  pollfd end{process.get(), POLLIN, 0};
-  if (TEMP_FAILURE_RETRY(::poll(&end, 1, kPatienceMs)) > 0) return true;
+  if (ends_within(player, kTimeToEnd)) return true;
   ::kill(player, SIGKILL);
   return false;
+}
+
+// A picture that stands though it is not paused is that of a player that has hung.
+void await_last_frames(pid_t mpv, MpvLink& link) {
+  for (MpvLink::Picture last = link.read(); !ends_within(mpv, 2 * kTimeToEnd);) {
+    const MpvLink::Picture picture = link.read();
+    if (std::exchange(last, picture) == picture && !picture.paused) ::kill(mpv, SIGKILL);
+  }
 }
 
 // Closing the window gives 0, and a signal 4 (mpv) or 123 (ffplay).
@@ -80,7 +99,11 @@ Outlet::Outlet(const std::string& path) {
 Outlet::~Outlet() {
   file_ = os::Descriptor();
   if (player_ == 0) return;
-  if (switched_off_) await_end(player_);
+  if (switched_off_) {
+    await_end(player_);
+  } else if (mpv_) {
+    await_last_frames(player_, *mpv_);
+  }
   ::waitpid(player_, nullptr, 0);
 }
 
