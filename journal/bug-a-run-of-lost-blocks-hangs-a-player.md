@@ -39,3 +39,9 @@ A gateway that starts after the loss does not know who had the film, so its play
 A model that tested it held up both recorders for 14 s. HLS and DASH viewers at the edge got 30 s of slates for film that was whole.
 The cure had assumed that a node grants a start only where a server has the film, which is untrue of a live edition. There, a block is now given up only if later film has come.
 So a long run of lost blocks in a live edition still makes a player wait. The test is `HlsGaps.ARecordingThatIsStoredLateCostsNoFilm`.
+
+## Looking beyond the run
+
+A recording is stored in order, so any later block shows that the missing ones are due. After a second failed start, the box now goes up to 30 s ahead to see if there is one, and comes back.
+Only a start that began after that proof gives slates, or recorders that caught up during it would cost film. `HlsGaps.ARunOfLostBlocksInARecording*` is the test.
+It costs a start every 2 s while a recording is late, and up to 2 s more of waiting once it has caught up.

@@ -22,6 +22,12 @@ class HlsGaps : public box::test::Field {
       };
     }
   }
+  void record_for(Duration length) {
+    Title programme = *directory.find("film");
+    programme.timeline.extent.live_since = to_date(1);
+    directory.put(programme);
+    run(length);
+  }
   void open_at(SegmentIndex segment) {
     player.mode = Device::Mode::kPlaying;
     const FrameIndex frame = kTimeline.first_frame(segments.first_block(segment));
@@ -80,10 +86,7 @@ TEST_F(HlsGaps, ALineThatBringsNoFilmDoesNotCarryThePlaceFarOff) {
 }
 
 TEST_F(HlsGaps, ARecordingThatIsStoredLateCostsNoFilm) {
-  Title programme = *directory.find("film");
-  programme.timeline.extent.live_since = to_date(1);
-  directory.put(programme);
-  run(20s);
+  record_for(20s);
   lose(20, kTimeline.blocks());
   open_at(0);
   EXPECT_TRUE(reaches(5, 10s));
@@ -92,6 +95,31 @@ TEST_F(HlsGaps, ARecordingThatIsStoredLateCostsNoFilm) {
   EXPECT_TRUE(reaches(15, 15s));
   EXPECT_THAT(player.slates, IsEmpty());
 }
+
+TEST_F(HlsGaps, ARunOfLostBlocksInARecordingIsPassedOnceThereIsFilmBeyondIt) {
+  record_for(40s);
+  lose(20, 60);
+  open_at(0);
+  EXPECT_TRUE(reaches(10, 20s));
+  EXPECT_TRUE(reaches(40, 31s));
+  EXPECT_EQ(player.slates.size(), 20);
+}
+
+class HlsOutage : public HlsGaps, public testing::WithParamInterface<int> {};
+
+TEST_P(HlsOutage, ThatBeginsWithAJumpCostsNoFilm) {
+  open_at(0);
+  EXPECT_TRUE(reaches(2, 5s));
+  for (auto& server : servers) server.stopped = true;
+  reaches(100, GetParam() * 1ms);
+  player.press({Button::kJump, static_cast<double>(kTimeline.first_frame(200))});
+  EXPECT_FALSE(reaches(100, 15s));
+  for (auto& server : servers) server.stopped = false;
+  EXPECT_TRUE(reaches(105, 20s));
+  EXPECT_THAT(player.slates, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(MsBefore, HlsOutage, testing::Values(0, 200, 1000));
 
 TEST_F(HlsGaps, AnOutageOfEveryServerCostsNoFilm) {
   open_at(0);

@@ -29,6 +29,8 @@ Steering::Steering(const Title& title, FrameIndex frame, Deck& deck, Cache& cach
 void Steering::arrived(TitleId asset, BlockIndex block, Cache::Ref package) {
   held_[asset][block] = std::move(package);
   if (asset == asset_) received_.insert(block);
+  latest_ = std::max(latest_, block);
+  if (scouts_for_ <= block) scouts_for_.reset();
 }
 
 void Steering::presented(FrameIndex frame) {
@@ -58,17 +60,27 @@ void Steering::passed_over(Time now, FrameIndex first, FrameIndex count) {
 // that has yet to be stored, so only later film shows such a block to be lost.
 void Steering::failed_to_start(Time now, FrameIndex frame) {
   BlockIndex block = timeline_.block_of(frame);
-  if (block != timeline_.block_of(clock_)) return;
+  if (std::exchange(scouts_for_, std::nullopt) || block != timeline_.block_of(clock_)) return;
   stuck_at_ = block;
+  const BlockIndex was_due_until = std::exchange(latest_at_start_, latest_);
   while (received_.contains(block)) ++block;
   if (const auto next = film_soon_after(block)) {
     give_up(now, block, *next);
   } else if (!dry_from_) {
     dry_from_ = block;
-  } else if (!timeline_.extent.live_since &&
-             timeline_.start_of(block) < timeline_.start_of(*dry_from_) + kLongestGap) {
+  } else if (timeline_.extent.live_since && block > was_due_until) {
+    if (block > latest_) scout_beyond(block);
+  } else if (timeline_.start_of(block) < timeline_.start_of(*dry_from_) + kLongestGap) {
     give_up(now, block, block + timeline_.block_from(kTriedAtAStart));
   }
+}
+
+void Steering::scout_beyond(BlockIndex block) {
+  const BlockIndex far = timeline_.block_from(std::min(
+      {timeline_.start_of(block) + kLongestGap, furthest_, timeline_.length() - kTriedAtAStart}));
+  if (far <= block) return;
+  move_to(far);
+  scouts_for_ = block;
 }
 
 void Steering::give_up(Time now, BlockIndex first, BlockIndex end) {
@@ -103,6 +115,8 @@ void Steering::move_to(BlockIndex block) {
   jumping_ = true;
   paused_ = false;
   stuck_at_.reset();
+  scouts_for_.reset();
+  latest_at_start_ = latest_;
   deck_.press({Button::kJump, static_cast<double>(clock_)});
 }
 
@@ -115,6 +129,7 @@ void Steering::switch_to(TitleId asset, BlockIndex block) {
 }
 
 void Steering::bring(BlockIndex block, Seconds reach) {
+  if (scouts_for_) return;
   // The cache has dropped it since the box had it, or the box has gone by without it.
   if (!find(asset_, block) && (received_.contains(block) || block < timeline_.block_of(clock_))) {
     set_paused(true);

@@ -44,6 +44,7 @@ class Steering {
 
  private:
   void move_to(BlockIndex block);
+  void scout_beyond(BlockIndex block);
   std::optional<BlockIndex> film_soon_after(BlockIndex block);
   void give_up(Time now, BlockIndex first, BlockIndex end);
   bool is_stuck_before(BlockIndex block) const;
@@ -63,6 +64,10 @@ class Steering {
   std::optional<BlockIndex> dry_from_;   // where film first failed to come, with no play since
   std::map<BlockIndex, Time> given_up_;  // and when it is worth asking again
   BlockSet received_;                    // the box may believe that it still has these
+  // A recording is stored in order, so a block that has come shows that all before it are due.
+  BlockIndex latest_ = 0;
+  BlockIndex latest_at_start_ = 0;        // when the box last began to try
+  std::optional<BlockIndex> scouts_for_;  // the box has gone to see if there is film beyond it
   // By asset, until the player has taken them.
   std::map<TitleId, absl::btree_map<BlockIndex, Cache::Ref>> held_;
 };
