@@ -17,5 +17,6 @@ Where only a grant could admit a screen, one that the store has never heard of c
 
 **A new bug.** This fix caused [another](bug-played-viewing-lapsed-after-an-outage.md).
 
-**Still open.** A session that reopens a viewing stores its grant at once, so a second look at each film gathers grants (`Viewing.ExpectedToFail*`).
-I had `Playback` wait for a sign of play there too. That cured the test and broke no unit test, but `test_viewings.py` has not been run to its end with it, so it is not in.
+**Coming back was taken for play.** A session that reopened a viewing stored its grant at once, so a second look at each film still gathered grants. It now waits for a sign of play, like the first (`Viewing.ThatCameBackButNeverPlayedEndsToo`).
+That left a screen that came back within each minute, since the minute was counted from the newest session. It now runs from the start of the grant's term, which only a valid token renews (`ThatKeepsComingBackButNeverPlaysEndsToo`).
+The first cure also lost the record of a goodbye that came after a gateway's restart, as `test_viewings.py` showed. A close that ends the grant now puts a reopened session on record.

@@ -389,3 +389,18 @@ def test_protect_names_an_access_node_that_has_not_heard_of_it(cluster, tmp_path
         cluster.signal("access:0", signal.SIGCONT)
     assert "has not reached access:0, which" in done.stderr
     assert protection_of(cluster, "unheard")
+
+
+def test_protect_fails_if_a_server_has_not_heard_of_it_either(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "unsafe.mp4", 4))
+    deaf = "access:0", "server:0"
+    for node in deaf:
+        cluster.signal(node, signal.SIGSTOP)
+    try:
+        done = cluster.kvod("titles", "protect", "unsafe", expect=1)
+    finally:
+        for node in deaf:
+            cluster.signal(node, signal.SIGCONT)
+        cluster.wait_until_healthy()
+    assert all(word in done.stderr for word in (*deaf, "in the clear"))
+    assert protection_of(cluster, "unsafe")

@@ -1,5 +1,6 @@
 """`kvod watch` saves only a place that its viewer reached, whatever its reader and its node do."""
 
+import contextlib
 import fcntl
 import json
 import os
@@ -173,6 +174,24 @@ def test_a_player_that_hangs_as_it_ends_is_killed(cluster, tmp_path, monkeypatch
     assert ("the player failed" in done.stderr) == (status != 0)
 
 
+@pytest.mark.parametrize("paused", ["false", "true"])
+def test_at_the_films_end_mpv_is_waited_for_only_if_it_is_paused(cluster, tmp_path, monkeypatch,
+                                                                 paused):
+    player, ended = tmp_path / "mpv", tmp_path / "ended"
+    player.write_text(f"""#!/bin/sh
+exec >/dev/null 2>&1
+/bin/cat
+echo '{{"name": "pause", "data": {paused}}}' >&3
+for _ in $(/usr/bin/seq {12 if paused == "true" else 100}); do /bin/sleep 1; done
+: >{ended}
+""")
+    player.chmod(0o755)
+    monkeypatch.setattr(cluster, "environment",
+                        {"KVOD_CLUSTER": str(cluster.file), "PATH": str(tmp_path)})
+    cluster.kvod("watch", TITLE, "--subscriber", 132, "--start", 2980, stdin=subprocess.DEVNULL)
+    assert ended.exists() == (paused == "true")
+
+
 def test_it_takes_the_longest_token_and_refuses_a_longer_line(cluster):
     labels = [word for n in range(31) for word in ("--allow", f"label-{n}")]
     longest = token(cluster, 4, *labels, "--film", TITLE)
@@ -208,7 +227,8 @@ def test_one_nodes_wrong_clock_dates_nothing(cluster, tmp_path, node_a_day_ahead
         assert abs(datetime.fromisoformat(date).timestamp() - time.time()) < 600
 
 
-def test_forget_does_not_count_a_members_wrong_clock_twice(cluster, tmp_path, monkeypatch):
+@contextlib.contextmanager
+def on_a_member_a_day_ahead_while_another_is_down(cluster, tmp_path, monkeypatch):
     subprocess.run(["cc", "-shared", "-fPIC", TOMORROW, "-o", tmp_path / "tomorrow.so"], check=True)
     cluster.switch_off("store:0")
     try:
@@ -217,14 +237,32 @@ def test_forget_does_not_count_a_members_wrong_clock_twice(cluster, tmp_path, mo
             cluster.switch_on("store:0")
             cluster.wait_until_healthy()
             cluster.switch_off("store:1")
-            refusal = cluster.kvod("subscriber", "forget", 31, expect=1).stderr
-        assert "do not agree on the date" in refusal
+            yield
     finally:
         for member in "store:1", "store:0":
             if member in cluster.running:
                 cluster.switch_off(member)
             cluster.switch_on(member)
             cluster.wait_until_healthy()
+
+
+def test_forget_does_not_count_a_members_wrong_clock_twice(cluster, tmp_path, monkeypatch):
+    with on_a_member_a_day_ahead_while_another_is_down(cluster, tmp_path, monkeypatch):
+        refusal = cluster.kvod("subscriber", "forget", 31, expect=1).stderr
+    assert "do not agree on the date" in refusal
+
+
+class Misdated(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(raises=Misdated, strict=True, reason="either of two clocks may be wrong")
+def test_a_block_is_not_dated_by_a_members_wrong_clock(cluster, tmp_path, monkeypatch):
+    with on_a_member_a_day_ahead_while_another_is_down(cluster, tmp_path, monkeypatch):
+        cluster.kvod("subscriber", "block", 131)
+    since = cluster.json("subscriber", "show", 131)["blocked_since"]
+    if datetime.fromisoformat(since).timestamp() > time.time() + 600:
+        raise Misdated
 
 
 class SilentTooLong(AssertionError):

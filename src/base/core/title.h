@@ -84,7 +84,8 @@ struct Title {
   std::chrono::milliseconds retired_at{};  // since 1970, if it is retired
   Rate rate = kOneStream;                  // what one viewer's play of its asset takes
   std::optional<Protection> protection;    // the film's, so the same in all its editions
-  std::uint32_t rate_kbps = 0;             // the same as ingest measured it, or else 0
+  std::chrono::milliseconds protection_set_at{};  // or taken away; it tells which node is behind
+  std::uint32_t rate_kbps = 0;                    // the same as ingest measured it, or else 0
   VideoTraits video;
   // If its edition has renditions: the main asset, and then those from the best to the least.
   std::vector<Variant> variants;

@@ -1,6 +1,7 @@
 // What a viewing's grant outlasts, what ends it, and which screens count as playing.
 #include <gtest/gtest-spi.h>
 
+#include "base/core/inventory.h"
 #include "client/box/test_household.h"
 
 namespace kvod::box::test {
@@ -27,6 +28,33 @@ class Viewing : public Household {
     player.box.close(now, reason);
     run(1s);
     return player.grants.at(0);
+  }
+  std::string play_and_close_unheard() {
+    Home& player = watch(for_a_player(0));
+    play_for(player, 4s);
+    for (access::test::Server& server : servers) server.stopped = true;
+    run(10s);
+    player.box.close(now);
+    run(10s);
+    for (access::test::Server& server : servers) server.stopped = false;
+    run(10s);
+    return player.grants.at(0);
+  }
+  std::string die_and_go_on_to_a_film_of_server_1() {
+    directory.inventories[ServerId{0}] = std::make_shared<Inventory>(Inventory{.films = {kFilm}});
+    directory.inventories[ServerId{1}] =
+        std::make_shared<Inventory>(Inventory{.films = {TitleId{8}}});
+    Home& dead = switch_on(0);
+    dead.stopped = true;
+    run(70s);
+    Options its = options(1);
+    its.token = token({});
+    Home& next = open_another_film(its);
+    run(3s);
+    EXPECT_TRUE(plays(next));
+    next.box.close(now);
+    run(70s);
+    return dead.grants.back();
   }
   Home& come_back(const std::string& grant, Opening opening = Opening::kReconnect) {
     Home& player = homes.emplace_back(*this, for_a_player(1));
@@ -206,6 +234,24 @@ TEST_F(Viewing, EndsAtABlockOrAForgetThatItNeverHeardOf) {
   }
 }
 
+TEST_F(Viewing, BeforeAMisdatedBlockEndsAndOneAfterItGoesOn) {
+  const auto today = [this] {
+    return store::Date(floor<std::chrono::milliseconds>(now.time_since_epoch()));
+  };
+  wait(2h);
+  for (const auto error : {-1h, 1h}) {
+    const std::string before = play_and_close(CloseReason::kSuspended);
+    memory().stop_list.orders[kFamily].decide(true, today() + error);
+    run(10s);
+    memory().stop_list.orders[kFamily].decide(false, today());
+    run(1s);
+    EXPECT_EQ(come_back(before).refusal, Refusal::kGrantEnded);
+    Home& after = come_back(play_and_close(CloseReason::kSuspended));
+    EXPECT_TRUE(plays(after));
+    after.box.close(now);
+  }
+}
+
 TEST_F(Viewing, ThatComesBackUnaskedTakesNoScreenAndStaysDisplaced) {
   const std::string grant = play_and_close(CloseReason::kSuspended);
   const Home& television = switch_on(2, auth::Terms{1, 1});
@@ -353,7 +399,7 @@ TEST_F(Viewing, ThatNeverPlayedEndsAtItsCloseOrSoonAfterAndLeavesNoRecord) {
   EXPECT_TRUE(records().empty());
 }
 
-TEST_F(Viewing, ExpectedToFailThatCameBackButNeverPlayedEndsToo) {
+TEST_F(Viewing, ThatCameBackButNeverPlayedEndsToo) {
   Home& player = watch(for_a_player(0));
   run(1s);
   player.box.close(now, CloseReason::kSuspended);
@@ -361,21 +407,45 @@ TEST_F(Viewing, ExpectedToFailThatCameBackButNeverPlayedEndsToo) {
   run(1s);
   set_licensed(false);
   wait(2min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(come_back(player.grants.at(0)).refusal), "refusal");
+  EXPECT_TRUE(come_back(player.grants.at(0)).refusal);
 }
 
-TEST_F(Viewing, ExpectedToFailWhoseCloseNoServerHeardStaysShutWhileTheStoreIsSilent) {
-  Home& player = watch(for_a_player(0));
-  play_for(player, 4s);
-  for (access::test::Server& server : servers) server.stopped = true;
-  run(10s);
-  player.box.close(now);
-  run(10s);
-  for (access::test::Server& server : servers) server.stopped = false;
-  run(10s);
+TEST_F(Viewing, ThatKeepsComingBackButNeverPlaysEndsToo) {
+  token_life = 30s;
+  Home* player = &watch(for_a_player(0));
+  run(1s);
+  for (int returns = 0; returns < 4 && !player->refusal; ++returns) {
+    player->box.close(now, CloseReason::kSuspended);
+    run(40s);
+    player = &come_back(player->grants.back(), Opening::kChosen);
+  }
+  EXPECT_TRUE(player->refusal);
+}
+
+TEST_F(Viewing, WhoseCloseNoServerHeardStaysShutWhileTheStoreIsSilent) {
+  const std::string grant = play_and_close_unheard();
   set_licensed(false);
   store_answers = false;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plays(come_back(player.grants.at(0)))), "plays");
+  Home& returning = come_back(grant);
+  EXPECT_FALSE(plays(returning));
+  returning.stopped = true;
+  EXPECT_FALSE(plays(switch_on(2)));
+}
+
+TEST_F(Viewing, WhoseScreenWentOnToAFilmOfOtherServersStaysShutWhileTheStoreIsSilent) {
+  const std::string grant = die_and_go_on_to_a_film_of_server_1();
+  set_licensed(false);
+  store_answers = false;
+  EXPECT_FALSE(plays(come_back(grant)));
+}
+
+TEST_F(Viewing, ExpectedToFailWhoseScreenWentOnStaysShutThoughThoseServersAreDownToo) {
+  const std::string grant = die_and_go_on_to_a_film_of_server_1();
+  servers[1].stopped = true;
+  run(5s);
+  set_licensed(false);
+  store_answers = false;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plays(come_back(grant))), "plays");
 }
 
 TEST_F(Viewing, ThatPlayedOnlyWhileTheStoreWasDownOutlastsItsLicenceUnlessItWasClosed) {

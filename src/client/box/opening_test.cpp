@@ -46,6 +46,54 @@ TEST_F(Field, ANodeThatMissedAFilmsProtectionIsNotBelievedBesideOneThatKnows) {
   EXPECT_TRUE(home.frames.empty());
 }
 
+TEST_F(Field, NodesThatAllMissedAFilmsProtectionLearnOfItFromItsServers) {
+  for (Node& node : nodes) {
+    node.own_directory = directory;
+    node.start();
+  }
+  Title title = *directory.find(access::test::kFilm);
+  title.protection.emplace();
+  title.protection_set_at = 1s;
+  directory.put(title);
+  run(1s);
+  for (Node& node : nodes) node.reach_store(false);
+  run(15s);
+  const auto watch_with = [this](std::uint64_t subscriber, const auth::Terms& terms) -> Home& {
+    Options its = options();
+    const auth::Claim claim{SubscriberId{subscriber}, auth::WallTime(24h), terms};
+    its.token = auth::Token::issue(keys, claim).to_string();
+    return watch(its);
+  };
+  const Home& app = watch_with(97, {});
+  const Home& gateway = watch_with(98, {.is_gateways = true});
+  const Home& set_top = watch_with(99, {.rights = {auth::Terms::kBoxMark}});
+  run(20s);
+  for (const Home* home : {&app, &gateway}) {
+    EXPECT_EQ(home->refusal, Refusal::kNotAllowed);
+    EXPECT_TRUE(home->frames.empty());
+  }
+  EXPECT_FALSE(set_top.frames.empty());
+}
+
+TEST_F(Field, AServerThatMissedTheEndOfAProtectionIsNotBelieved) {
+  Title title = *directory.find(access::test::kFilm);
+  title.protection_set_at = 2s;
+  directory.put(title);
+  for (Node& node : nodes) {
+    node.own_directory = directory;
+    node.start();
+  }
+  title.protection.emplace();
+  title.protection_set_at = 1s;
+  directory.put(title);
+  run(5s);
+  Options of_an_app = options();
+  of_an_app.token = auth::Token::issue(keys, {SubscriberId{99}, auth::WallTime(24h)}).to_string();
+  const Home& home = watch(of_an_app);
+  run(5s);
+  EXPECT_FALSE(home.frames.empty());
+}
+
 TEST_F(Field, ABoxOfAnotherVersionIsToldSoAndCounted) {
   Home& home = homes.emplace_back(*this, options());
   home.rewrite = [](Bytes& datagram) { datagram[0] = 7; };

@@ -16,6 +16,19 @@ class Outage : public Household {
     directory.put(film);
   }
   Seconds billed() { return to_seconds(records().back().sent()); }
+  Seconds error_of_a_record_after_a_cold_start(Duration of_the_clock) {
+    nodes[0].start_before_the_store(of_the_clock);
+    memory().available = false;
+    run(3s);
+    const Time opened = now;
+    Home& home = switch_on(0);
+    memory().available = true;
+    nodes[0].reach_store(true);
+    run(5s);
+    home.box.close(now);
+    run(5s);
+    return to_seconds(records().at(0).name.began.time_since_epoch()) - to_seconds(opened);
+  }
 };
 
 TEST_F(Outage, OfEveryServerIsNotBilled) {
@@ -184,36 +197,15 @@ TEST_F(Outage, OfTheStoreAtAColdStartLetsNoWrongClockLoseOrDoubleARecord) {
 }
 
 TEST_F(Outage, OfTheStoreAtAColdStartLetsNoWrongClockMisdateARecord) {
-  nodes[0].start_before_the_store(1h);
-  memory().available = false;
-  run(3s);
-  const Time opened = now;
-  Home& home = switch_on(0);
-  memory().available = true;
-  nodes[0].reach_store(true);
-  run(5s);
-  home.box.close(now);
-  run(5s);
-  const Seconds began = to_seconds(records().at(0).name.began.time_since_epoch());
-  EXPECT_NEAR(began, to_seconds(opened), 1);
+  EXPECT_NEAR(error_of_a_record_after_a_cold_start(1h), 0, 1);
   EXPECT_EQ(records().size(), 1);
 }
 
 TEST_F(Outage,
        ExpectedToFailOfTheStoreAtAColdStartLetsNoWrongClockMisdateARecordBesideALoneServer) {
   servers[1].stopped = true;
-  nodes[0].start_before_the_store(1h);
-  memory().available = false;
-  run(3s);
-  const Time opened = now;
-  Home& home = switch_on(0);
-  memory().available = true;
-  nodes[0].reach_store(true);
-  run(5s);
-  home.box.close(now);
-  run(5s);
-  const Seconds began = to_seconds(records().at(0).name.began.time_since_epoch());
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(began, to_seconds(opened), 1), "began");
+  const Seconds error = error_of_a_record_after_a_cold_start(1h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(error, 0, 1), "error");
 }
 
 TEST_F(Outage, OfTheStoreDropsNoBookmark) {

@@ -160,7 +160,7 @@ void Playback::take_grant(Time now, const std::string& grant) {
 }
 
 // Saves bring the grant to the store, and the last one ends the viewing record. A player that only
-// looks at a title must leave neither, so a new viewing waits for its first sign of play.
+// looks at a title must leave neither, so each session waits for its first sign of play.
 void Playback::go_on_record(Time now) {
   saver_.use_ticket(ticket_);
   saver_.note_admission(now);
@@ -217,7 +217,7 @@ void Playback::admit(Time now, const wire::Status& status) {
   tell_of_live_edge(now);
   observer_.admitted(now, title_, playout_.next(), bookmarks_, roaming_->current().node().id);
   keeper_.admitted(now, playout_.next());
-  if (!options_.owner_proves_play || entry_ == Entry::kReopened) go_on_record(now);
+  if (!options_.owner_proves_play) go_on_record(now);
   playout_.expect_picture(now);
   pressed_at_ = now;
   for (const wire::BlockRef& block : std::exchange(sealed_, {})) keep(now, block);

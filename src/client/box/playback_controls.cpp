@@ -131,8 +131,9 @@ void Playback::close(Time now, CloseReason reason) {
     playout_.stop(now);
     wire::Ending how = ending(reason);
     if (!saver_.has_ticket() && !how.keeps_grant()) {
-      saver_.use_ticket(ticket_);
-      how.set_never_played(true);
+      // The goodbye of a viewing that came back may be all that tells how its earlier play ended.
+      how.set_never_played(entry_ != Entry::kReopened);
+      how.never_played() ? saver_.use_ticket(ticket_) : go_on_record(now);
     }
     saver_.close(now, last, std::move(how));
     observer_.stopped_at(now, picture.frame);

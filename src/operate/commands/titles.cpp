@@ -302,13 +302,19 @@ void show_titles(const cluster::Cluster& cluster, store::Catalog& catalog,
           : print_table(listed, reports);
 }
 
-void warn_of_nodes_that_lack_protection(const cluster::Cluster& cluster, TitleId title) {
-  const std::vector<std::string> unreached = upkeep::await_protection(cluster, title);
-  if (unreached.empty()) return;
-  fmt::print(stderr,
-             "kvod: the protection is stored, but has not reached {}, which can give the film in "
-             "the clear until it has read the store\n",
-             fmt::join(unreached, ", "));
+// Returns why the protection cannot be relied on yet, if so.
+std::vector<std::string> await_protection(const cluster::Cluster& cluster, TitleId title) {
+  const auto [unreached, holds] = upkeep::await_protection(cluster, title);
+  const std::string news =
+      fmt::format("the protection is stored, but has not reached {}", fmt::join(unreached, ", "));
+  if (!holds) {
+    return {news + ", which can give the film in the clear until they have read the store"};
+  }
+  if (!unreached.empty()) {
+    fmt::print(stderr, "kvod: {}, which refuses the film to apps until it has read the store\n",
+               news);
+  }
+  return {};
 }
 
 }  // namespace
@@ -387,7 +393,7 @@ void add_titles(CLI::App& app) {
       refusals = std::move(done.refusals);
     }
     if ((*protect || *guide) && changed->front().protection) {
-      warn_of_nodes_that_lack_protection(cluster, changed->front().id);
+      refusals = await_protection(cluster, changed->front().id);
     }
     show_titles(cluster, catalog, changed, purge->parsed(), json->count() > 0);
     for (const std::string& refusal : refusals) fmt::print(stderr, "kvod: {}\n", refusal);

@@ -237,10 +237,6 @@ class AccessService final : public Service {
   bool blocks(SubscriberId subscriber) const override {
     return store_.stop_list().blocks(subscriber);
   }
-  bool protects(TitleId id) const override {
-    const Title* title = shell_.directory().find(id);
-    return title != nullptr && title->protection;
-  }
 
   Json sessions(SubscriberId subscriber, Time now) const override {
     Json sessions = Json::array();

@@ -139,8 +139,9 @@ void AdminServer::add_service_routes() {
   http_->Get("/protection", [this](const Request& request, Response& response) {
     const auto number = parse<std::uint64_t>(request.get_param_value("title"));
     if (!number) return refuse(response, 400, "title must be a whole number");
-    reply(response, 200, ask([this, title = TitleId{*number}](Time) {
-            return Json{{"protected", subject_.service->protects(title)}};
+    reply(response, 200, ask([this, id = TitleId{*number}](Time) {
+            const Title* title = subject_.directory->find(id);
+            return Json{{"protected", title != nullptr && title->protection}};
           }));
   });
   const auto add_order = [this](const char* path, const char* doing, auto obey) {

@@ -43,7 +43,6 @@ class Service {
   virtual Json sessions(SubscriberId, Time) const { return Json::array(); }
   virtual std::vector<ScreenId> screens() const { return {}; }
   virtual bool blocks(SubscriberId) const { return false; }
-  virtual bool protects(TitleId) const { return false; }
 
   virtual Seconds buffered() const { return 0; }
   virtual std::vector<Seconds> take_merge_times() { return {}; }

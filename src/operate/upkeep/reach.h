@@ -10,7 +10,7 @@ namespace kvod::upkeep {
 
 // How far an order that is in the store has spread.
 struct Reach {
-  std::vector<std::string> unreached;  // access nodes that have not said that they know of it
+  std::vector<std::string> unreached;  // nodes that have not said that they know of it
   bool holds = false;
 };
 
@@ -19,7 +19,8 @@ struct Reach {
 // they start.
 Reach await_block(const cluster::Cluster& cluster, SubscriberId subscriber);
 
-// The same for a title's protection. Returns the nodes that have not heard.
-std::vector<std::string> await_protection(const cluster::Cluster& cluster, TitleId title);
+// The same for a title's protection. A node that has not heard of it is told by the server
+// that registers a newcomer, so it holds if every access node has heard, or every server.
+Reach await_protection(const cluster::Cluster& cluster, TitleId title);
 
 }  // namespace kvod::upkeep

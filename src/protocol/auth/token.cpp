@@ -68,10 +68,12 @@ bool Claim::opens_all() const {
 }
 
 // Only a holder of the keys file can make a crowd's tokens.
-bool Claim::guards_film() const {
-  if (crowd_of(subscriber)) return true;
-  return terms && (terms->is_gateways || std::ranges::count(terms->rights, Terms::kBoxMark) > 0);
+bool Claim::is_a_boxs() const {
+  if (terms && terms->is_gateways) return false;
+  return crowd_of(subscriber) || (terms && std::ranges::count(terms->rights, Terms::kBoxMark) > 0);
 }
+
+bool Claim::guards_film() const { return is_a_boxs() || (terms && terms->is_gateways); }
 
 Token Token::issue(const Key& billing, const Claim& claim) {
   start_sodium();

@@ -59,6 +59,7 @@ struct Claim {
   std::uint8_t screens() const { return terms ? terms->screens : 1; }
   ScreenId screen_id() const { return {subscriber, screen()}; }
   bool opens_all() const;
+  bool is_a_boxs() const;
   // Whether its holder is trusted with the key of a protected film: a set-top box or a gateway.
   bool guards_film() const;
 

@@ -118,6 +118,16 @@ std::optional<Refusal> AdmissionControl::check_newcomer(Time now, const auth::Cl
   return check_window(listed, boxes_.date(now));
 }
 
+// A gateway is refused too, since this node has told it that the film is clear.
+std::optional<Refusal> AdmissionControl::check_missed_protection(const auth::Claim& claim,
+                                                                 TitleId id) const {
+  const Title* title = directory_.find(id);
+  if (title == nullptr || claim.is_a_boxs() || !registry_.has_missed_protection(*title)) {
+    return std::nullopt;
+  }
+  return Refusal{wire::NOT_ALLOWED, "this film has just been protected; try again later"};
+}
+
 // A box that was told a title's id just before it was replaced is let in on the word of the new
 // one. A title's version is the date of its last change, which for a retired one was the
 // retirement.
@@ -276,7 +286,12 @@ void AdmissionControl::ask_store(Time now, const FinalRefusal& refusal,
   GrantLookup::Search search = search_for(now, refusal.caller.claim, *title);
   search.found = registered;
   search.widen_to(Scope::kEveryFilm);
-  lookup_.ask(now, search, [=, this](Time then, Reply, const auto& found) {
+  lookup_.ask(now, search, [=, this](Time then, Reply reply, const auto& found) {
+    // Nobody can say yet whether the viewing is still open, so the next Want asks again.
+    if (registered && search.scope == Scope::kEveryWitness && reply == Reply::kSilence) {
+      queries_.erase(search.screen);
+      return;
+    }
     if (!vouch(then, refusal, found)) make_final(then, refusal);
   });
 }

@@ -85,6 +85,7 @@ class AdmissionControl {
   // Why the token and the title would admit no newcomer now, whatever the room.
   std::optional<Refusal> check_newcomer(Time now, const auth::Claim& claim,
                                         const Title& title) const;
+  std::optional<Refusal> check_missed_protection(const auth::Claim& claim, TitleId id) const;
 
   void remember(Time now, const Session& session, Ending ending);
   void tidy(Time now);

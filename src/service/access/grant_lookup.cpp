@@ -83,7 +83,9 @@ void GrantLookup::settle(Time now, std::uint64_t number, Reply reply) {
     const bool is_witnessed = verdict == RegistryClient::Verdict::kAdmitted;
     question.done(then, is_witnessed ? Reply::kWitness : Reply::kSilence, found);
   };
-  registry_.ask(now, search.screen, search.title, heard, RegistryClient::Quorum::kAllThatAreUp);
+  using Quorum = RegistryClient::Quorum;
+  registry_.ask(now, search.screen, search.title, heard,
+                reply == Reply::kWhole ? Quorum::kAllThatAreUp : Quorum::kOfEveryTitle);
 }
 
 void GrantLookup::advance(Time now) {

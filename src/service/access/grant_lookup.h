@@ -33,7 +33,7 @@ class GrantLookup {
   };
   enum class Reply : std::uint8_t {
     kWhole,
-    kWitness,  // the store is silent, but a server knows of an admission and of no close
+    kWitness,  // the store is silent, but a server that can have missed no close says it is open
     kSilence,  // which does not show that a grant is open
   };
   // Called once, later, with what has been found by then.

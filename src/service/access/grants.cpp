@@ -102,7 +102,9 @@ bool has_lapsed_unplayed(const auth::Grant& shown, const std::optional<store::St
   constexpr std::chrono::minutes kTimeToBegin{1};
   const bool is_unknown =
       !stored || (stored->viewing != shown.viewing && stored->session_began < shown.began);
-  return is_unknown && shown.began != store::Date{} && date > shown.began + kTimeToBegin;
+  // Each return is a new session, but only one that a newcomer could have opened has a new term.
+  const store::Date since = std::min(shown.began, shown.ends - auth::Grant::kLasts);
+  return is_unknown && shown.began != store::Date{} && date > since + kTimeToBegin;
 }
 
 Refusal grant_expired() {

@@ -38,19 +38,20 @@ void RegistryClient::tell_admitted(Time now, ScreenId screen, const auth::Grant&
   Viewing viewing = viewing_of(Viewing::ADMITTED, screen, grant.title, grant.session);
   viewing.set_began_ms(grant.began.time_since_epoch().count());
   viewing.set_ends_ms(grant.ends.time_since_epoch().count());
-  const auto question = pose(now, std::move(viewing), std::move(done));
+  const auto question = pose(now, std::move(viewing), std::move(done), Quorum::kOneWitness);
   // Losing them all settles nothing: a node that is cut off sends the box elsewhere meanwhile.
   question->second.awaited.clear();
 }
 
 void RegistryClient::tell_closed(ScreenId screen, TitleId title, std::uint64_t session) {
-  send(viewing_of(Viewing::CLOSED, screen, directory_.edition_of(title), session));
+  send(viewing_of(Viewing::CLOSED, screen, directory_.edition_of(title), session),
+       Quorum::kAllThatAreUp);
 }
 
 void RegistryClient::ask(Time now, ScreenId screen, TitleId title, Done done, Quorum quorum) {
-  const auto question = pose(
-      now, viewing_of(Viewing::QUERY, screen, directory_.edition_of(title), 0), std::move(done));
-  question->second.quorum = quorum;
+  const auto question =
+      pose(now, viewing_of(Viewing::QUERY, screen, directory_.edition_of(title), 0),
+           std::move(done), quorum);
   if (!question->second.awaited.empty()) return;
   question->second.verdict = Verdict::kStranger;
   settle(question);
@@ -61,15 +62,23 @@ bool RegistryClient::reaches_a_holder(TitleId title) const {
                              [this](ServerId server) { return links_.is_up(raw(server)); });
 }
 
-RegistryClient::Questions::iterator RegistryClient::pose(Time now, Viewing viewing, Done done) {
+RegistryClient::Questions::iterator RegistryClient::pose(Time now, Viewing viewing, Done done,
+                                                         Quorum quorum) {
   viewing.set_question(++numbered_);
-  Question question{.awaited = send(viewing), .until = now + kPatience, .done = std::move(done)};
+  Question question{.title = TitleId{viewing.title()},
+                    .awaited = send(viewing, quorum),
+                    .until = now + kPatience,
+                    .done = std::move(done),
+                    .quorum = quorum};
   return open_.emplace(numbered_, std::move(question)).first;
 }
 
 // Returns those to whom it went.
-std::vector<ServerId> RegistryClient::send(const Viewing& viewing) {
-  std::vector<ServerId> servers = directory_.holders(TitleId{viewing.title()});
+std::vector<ServerId> RegistryClient::send(const Viewing& viewing, Quorum quorum) {
+  const TitleId title{viewing.title()};
+  std::vector<ServerId> servers = quorum == Quorum::kOfEveryTitle
+                                      ? directory_.rank_servers(title, directory_.servers.size())
+                                      : directory_.holders(title);
   std::erase_if(servers, [this](ServerId server) { return !links_.is_up(raw(server)); });
   wire::link::Message message;
   *message.mutable_viewing() = viewing;
@@ -77,10 +86,19 @@ std::vector<ServerId> RegistryClient::send(const Viewing& viewing) {
   return servers;
 }
 
+bool RegistryClient::has_missed_protection(const Title& title) const {
+  const auto told = protected_at_.find(title.edition_id());
+  return !title.protection && told != protected_at_.end() && told->second > title.protection_set_at;
+}
+
 void RegistryClient::hear(ServerId server, const wire::link::ViewingReply& reply) {
   const auto found = open_.find(reply.question());
   if (found == open_.end()) return;
   Question& question = found->second;
+  if (reply.protected_ms() != 0) {
+    std::chrono::milliseconds& latest = protected_at_[question.title];
+    latest = std::max(latest, std::chrono::milliseconds(reply.protected_ms()));
+  }
   const store::StoredGrant grant = grant_in(reply);
   // The word about the latest session counts, and one server may have missed that session's close.
   const bool is_news = std::pair(grant.session_began, grant.end) >=
@@ -89,12 +107,23 @@ void RegistryClient::hear(ServerId server, const wire::link::ViewingReply& reply
     question.verdict = reply.admitted() ? Verdict::kAdmitted : Verdict::kStranger;
     question.grant = grant;
   }
+  // A loss that this node did not see was its own restart, and a dead node takes no close.
+  const bool may_have_missed_close =
+      reply.lost_another() || (reply.lost_asker() && ever_lost_.contains(server));
+  if (reply.admitted() && !may_have_missed_close) {
+    question.surely_open = std::max(question.surely_open, std::optional(grant.session_began));
+  }
+  if (reply.went_on_ms() != 0) {
+    const store::Date went_on{std::chrono::milliseconds(reply.went_on_ms())};
+    question.went_on = std::max(question.went_on, std::optional(went_on));
+  }
   const bool has_enough =
       question.verdict == Verdict::kAdmitted && question.quorum == Quorum::kOneWitness;
   if (has_enough || ends_wait(question.awaited, server)) settle(found);
 }
 
 void RegistryClient::lose(ServerId server) {
+  ever_lost_.insert(server);
   for (auto next = open_.begin(); next != open_.end();) {
     const auto question = next++;
     if (ends_wait(question->second.awaited, server)) settle(question);
@@ -102,7 +131,12 @@ void RegistryClient::lose(ServerId server) {
 }
 
 void RegistryClient::settle(Questions::iterator question) {
-  settled_.push_back(std::move(open_.extract(question).mapped()));
+  Question& settled = settled_.emplace_back(std::move(open_.extract(question).mapped()));
+  const store::Date began = settled.grant.session_began;
+  if (settled.verdict == Verdict::kAdmitted && settled.quorum == Quorum::kOfEveryTitle &&
+      (settled.surely_open < began || settled.went_on > began)) {
+    settled.verdict = Verdict::kInDoubt;
+  }
 }
 
 void RegistryClient::advance(Time now) {

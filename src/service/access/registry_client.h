@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/core/directory.h"
@@ -15,11 +16,13 @@ namespace kvod::access {
 // does, so no admission rests on one node alone, even while the store is out of reach.
 class RegistryClient {
  public:
-  // Whose answers a question waits for. Only all of them together can tell of a close.
-  enum class Quorum : std::uint8_t { kOneWitness, kAllThatAreUp };
+  // Whose answers a question waits for. Only all of them together can tell of a close. Only
+  // the servers of other titles can tell that the screen has gone on to one of those.
+  enum class Quorum : std::uint8_t { kOneWitness, kAllThatAreUp, kOfEveryTitle };
 
   enum class Verdict : std::uint8_t {
     kAdmitted,  // one of them says so
+    kInDoubt,   // it was admitted, but none of them can say that the viewing is still open
     kStranger,  // all who answered deny it, or there is nobody to ask
     kUnheard,   // none of those who were asked has answered
   };
@@ -34,6 +37,8 @@ class RegistryClient {
   void ask(Time now, ScreenId screen, TitleId title, Done done,
            Quorum quorum = Quorum::kOneWitness);
   bool reaches_a_holder(TitleId title) const;
+  // Whether a server has told of a protection that this node has yet to read from the store.
+  bool has_missed_protection(const Title& title) const;
 
   void hear(ServerId server, const wire::link::ViewingReply& reply);
   void lose(ServerId server);
@@ -43,23 +48,29 @@ class RegistryClient {
 
  private:
   struct Question {
+    TitleId title{};
     std::vector<ServerId> awaited;
     Verdict verdict = Verdict::kUnheard;  // so far
     store::StoredGrant grant;
     Time until;
     Done done;
     Quorum quorum = Quorum::kOneWitness;
+    // When the latest sessions began that a server is sure of, and that one knows in another title.
+    std::optional<store::Date> surely_open;
+    std::optional<store::Date> went_on;
   };
   using Questions = std::map<std::uint64_t, Question>;
 
-  Questions::iterator pose(Time now, wire::link::Viewing viewing, Done done);
-  std::vector<ServerId> send(const wire::link::Viewing& viewing);
+  Questions::iterator pose(Time now, wire::link::Viewing viewing, Done done, Quorum quorum);
+  std::vector<ServerId> send(const wire::link::Viewing& viewing, Quorum quorum);
   void settle(Questions::iterator question);
 
   const Directory& directory_;
   transport::Links& links_;
   Questions open_;  // by number, so the oldest is first
   std::vector<Question> settled_;
+  std::map<TitleId, std::chrono::milliseconds> protected_at_;  // as the servers have said
+  std::set<ServerId> ever_lost_;
   std::uint64_t numbered_ = 0;
 };
 

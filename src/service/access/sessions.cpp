@@ -118,9 +118,10 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
     return turn_away(caller, want.session(), refusal);
   }
   // A box that got the key before the film was protected plays on.
-  if (const auto refusal = check_key_holder(caller.claim, title);
-      refusal && (want.ticket().empty() || !want.has_current())) {
-    return turn_away(caller, want.session(), refusal);
+  if (want.ticket().empty() || !want.has_current()) {
+    auto refusal = check_key_holder(caller.claim, title);
+    if (!refusal) refusal = admission_.check_missed_protection(caller.claim, title.id);
+    if (refusal) return turn_away(caller, want.session(), refusal);
   }
   if (const auto refusal = check_line(want, title.rate, bitrate_kbps_)) {
     ++counters_["line_too_slow"];
@@ -422,6 +423,12 @@ void Sessions::take_answers(Time now) {
   for (const auto& [viewer, heard] : registrations) {
     Session* session = table_.find(viewer);
     if (session == nullptr || session->stage == Stage::kAdmitted) continue;
+    if (const auto refusal =
+            admission_.check_missed_protection(session->caller.claim, session->title)) {
+      session->refusal = *refusal;
+      step(now, *session, Event::kRefused);
+      continue;
+    }
     if (!heard) ++counters_["admissions_unwitnessed"];
     if (!heard) session->refusal = {wire::NO_ROOM, "no server can start this title now"};
     step(now, *session, heard ? Event::kRegistered : Event::kUnheard);

@@ -9,7 +9,8 @@ constexpr Duration kForgetEvery = std::chrono::minutes(1);
 
 }  // namespace
 
-std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, const Viewing& viewing) {
+std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, AccessId node,
+                                                                const Viewing& viewing) {
   forget_old(now);
   const ScreenId screen(SubscriberId{viewing.subscriber()}, viewing.screen());
   const TitleId title{viewing.title()};
@@ -29,9 +30,16 @@ std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, const 
   reply.set_question(viewing.question());
   reply.set_admitted(known && !found->second.closed);
   reply.set_closed(known && found->second.closed);
-  if (known && viewing.state() == Viewing::QUERY) {
+  if (viewing.state() != Viewing::QUERY || found == admissions_.end()) return reply;
+  if (known) {
     reply.set_began_ms(found->second.began_ms);
     reply.set_ends_ms(found->second.ends_ms);
+    for (const auto& [lost, at] : lost_at_) {
+      if (at + kMemory < found->second.until) continue;
+      lost == node ? reply.set_lost_asker(true) : reply.set_lost_another(true);
+    }
+  } else {
+    reply.set_went_on_ms(found->second.began_ms);
   }
   return reply;
 }

@@ -20,7 +20,10 @@ class AdmissionRegistry {
   static constexpr std::size_t kMaxViewings = 1'000'000;
 
   // The answer, if one is due.
-  std::optional<wire::link::ViewingReply> hear(Time now, const wire::link::Viewing& viewing);
+  std::optional<wire::link::ViewingReply> hear(Time now, AccessId node,
+                                               const wire::link::Viewing& viewing);
+  // Any node may have taken a close, and none repeats it on a new link.
+  void lose(Time now, AccessId node) { lost_at_[node] = now; }
 
  private:
   struct Admission {
@@ -37,6 +40,7 @@ class AdmissionRegistry {
 
   absl::flat_hash_map<ScreenId, Admission> admissions_;
   Time tidy_at_{};
+  absl::flat_hash_map<AccessId, Time> lost_at_;
 };
 
 }  // namespace kvod::server

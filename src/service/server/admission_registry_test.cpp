@@ -16,7 +16,9 @@ class AdmissionRegistryTest : public testing::Test {
     viewing.set_subscriber(subscriber);
     viewing.set_title(title);
     viewing.set_session(session);
-    return registry_.hear(now_, viewing).value_or(wire::link::ViewingReply{}).admitted();
+    return registry_.hear(now_, AccessId{0}, viewing)
+        .value_or(wire::link::ViewingReply{})
+        .admitted();
   }
 
   AdmissionRegistry registry_;

@@ -125,6 +125,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     sender_.remove_receiver(now, node);
     nodes_.erase(node);
     gauges_.forget(node);
+    registry_.lose(now, AccessId{node});
     wire::link::Message message;
     message.set_lost_node(node);
     for (const Links::PeerId other : nodes_) links_.send(other, message);
@@ -159,7 +160,12 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
   }
 
   void testify(Time now, Links::PeerId node, const wire::link::Viewing& viewing) {
-    if (const auto reply = registry_.hear(now, viewing)) {
+    if (auto reply = registry_.hear(now, AccessId{node}, viewing)) {
+      // A node gives no newcomer the key before this answer, even if it is cut from the store.
+      const Title* title = directory_.find(TitleId{viewing.title()});
+      if (title != nullptr && title->protection) {
+        reply->set_protected_ms(title->protection_set_at.count());
+      }
       wire::link::Message message;
       *message.mutable_viewing_reply() = *reply;
       links_.send(node, std::move(message));

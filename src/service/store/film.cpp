@@ -130,6 +130,7 @@ Title Film::title(const Edition& edition) const {
                .rate_kbps = edition.asset.rate_kbps,
                .video = edition.asset.video};
   joined.protection = protection.value;
+  joined.protection_set_at = std::chrono::milliseconds(protection.version);
   if (!is_latest) joined.about.poster = 0;  // the poster is stored beside the latest edition alone
   if (joined.retired) {
     joined.retired_at = std::chrono::milliseconds(

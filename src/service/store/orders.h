@@ -14,6 +14,8 @@ namespace kvod::store {
 struct Orders {
   // By then no node holds anything of a session that began before the subscriber was forgotten.
   static constexpr std::chrono::days kForgottenFor{7};
+  static constexpr std::chrono::seconds kClocksDiffer{
+      5};  // at most, of those that follow the store's
 
   // What stays for ever of somebody who was forgotten, so that no backup brings them back. It lies
   // among the orders, under a keyed hash of their number, so nodes and backups keep it too.
@@ -33,6 +35,12 @@ struct Orders {
   // An order outranks the last one, whatever its giver's clock says.
   void decide(bool block, Date now) {
     decided = std::max(now, decided + Date::duration(1));
+    // A block may have been dated by a wrong clock, since it cannot wait for a right one. No grant
+    // is given while it lasts, so its end serves as well to tell the old ones from the new.
+    if (!block && last_blocked) {
+      last_blocked =
+          std::clamp(*last_blocked, blocked_since ? now - kClocksDiffer : Date::min(), now);
+    }
     blocked_since = block ? std::optional(blocked_since.value_or(now)) : std::nullopt;
     if (block) last_blocked = now;
   }
