@@ -16,8 +16,13 @@ class Footprint;
 
 namespace kvod::box {
 
-// A key that was long on its way is obeyed, but does not show that the viewer is still there.
-enum class Keys : std::uint8_t { kFresh, kLate };
+// A key that was long on its way is obeyed, but shows only where the viewer was when it was
+// pressed.
+struct Keys {
+  Duration late_by{};
+
+  bool are_late() const { return late_by > Duration{}; }
+};
 
 inline constexpr int kMinScanSpeed = 2;
 inline constexpr int kMaxScanSpeed = 32;

@@ -21,19 +21,18 @@ void PlaceKeeper::admitted(Time now, FrameIndex frame) {
 }
 
 void PlaceKeeper::key_pressed(Time now) {
-  if (keys_ == Keys::kLate) return;
   if (!is_attended()) news_ = News::kLeap;
-  viewer_ = Viewer::kPresent;
-  touched_ = now;
+  viewer_ = keys_.are_late() ? Viewer::kWasPresent : Viewer::kPresent;
+  touched_ = std::max(touched_, now - keys_.late_by);
 }
 
 void PlaceKeeper::left_alone() {
-  if (is_attended()) viewer_ = Viewer::kMayBeAway;
+  if (!is_reconnecting()) viewer_ = Viewer::kMayBeAway;
 }
 
 void PlaceKeeper::set_keys(Keys keys) {
   keys_ = keys;
-  if (keys == Keys::kLate) left_alone();
+  if (keys.are_late() && is_attended()) left_alone();
 }
 
 void PlaceKeeper::name(Place place, std::optional<Time> at) {
@@ -54,13 +53,17 @@ std::optional<Reached> PlaceKeeper::choose(Place picture, std::optional<Time> at
   news_ = News::kNone;
   if (owner_names_place_) {
     if (!named_) return std::nullopt;
-    return Reached{*named_, named_at_, touched_, !is_attended()};
+    return as_reached(*named_, named_at_);
   }
   const bool has_moved =
       picture.finished || cadence_.time_of(picture.frame - first_) >= kWatchingAgain;
   if (is_reconnecting() && has_moved) viewer_ = Viewer::kMayBeAway;
   if (is_reconnecting() || !at) return std::nullopt;
-  return Reached{picture, *at, touched_, !is_attended()};
+  return as_reached(picture, *at);
+}
+
+Reached PlaceKeeper::as_reached(Place place, Time at) const {
+  return {place, at, touched_, !is_attended(), viewer_ == Viewer::kWasPresent};
 }
 
 }  // namespace kvod::box

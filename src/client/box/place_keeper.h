@@ -12,6 +12,7 @@ struct Reached {
   Time at;
   Time touched;  // the admission, or the viewer's last key
   bool unattended = false;
+  bool key_came_late = false;
 };
 
 // Which place a session saves, and whether a viewer is known to be at the screen.
@@ -43,15 +44,18 @@ class PlaceKeeper {
  private:
   enum class Viewer : std::uint8_t {
     kPresent,
+    kWasPresent,  // at a key that came late
     kMayBeAway,
     kReconnecting,  // and the picture has hardly moved, so there is nothing to save
   };
   enum class News : std::uint8_t { kNone, kStep, kLeap };
 
+  Reached as_reached(Place place, Time at) const;
+
   Cadence cadence_;
   bool owner_names_place_;
   Viewer viewer_;
-  Keys keys_ = Keys::kFresh;
+  Keys keys_;
   Time touched_;
   FrameIndex first_ = 0;
   std::optional<Place> named_;

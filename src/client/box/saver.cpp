@@ -242,11 +242,12 @@ void Saver::send(Time now, const Pending& save, Address node) {
   body.set_title(raw(title_));
   body.set_ticket(ticket_);
   body.set_sequence(save.sequence);
-  const auto& [place, at, touched, unattended] = save.reached;
+  const auto& [place, at, touched, unattended, key_came_late] = save.reached;
   if (save.id != 0) body.set_frame(place.frame);
   body.set_finished(place.finished);
   body.set_evidence(static_cast<std::uint32_t>(place.evidence));
   body.set_unattended(unattended);
+  body.set_key_came_late(key_came_late);
   body.set_date_ms(clock_.date_of_act(at));
   body.set_touched_ms(clock_.date_of_act(touched));
   // The first try allows nothing for the way, so a line that is quick again corrects the clock.

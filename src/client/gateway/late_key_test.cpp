@@ -1,5 +1,4 @@
 // A page's keys that were held up on their way.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/box/test_household.h"
@@ -31,8 +30,8 @@ TEST(Transit, GetsOverAPagesClockThatStoodStillOrLeapt) {
 
 class LateKey : public box::test::Household {
  protected:
-  // Where a box resumes that quit at frame 20,000, just before the page's key arrived.
-  FrameIndex resume_after(settop::Press key, Duration delay) {
+  // Where a box resumes that quit at frame 20,000, `lead` before the page's key arrived.
+  FrameIndex resume_after(settop::Press key, Duration delay, Duration lead = 1s) {
     box::Options its = options(0);
     its.token = token(auth::Terms{0, 2});
     PushedPlayer& page = page_.emplace(*this, its, Sabotage::kNone, true);
@@ -43,7 +42,7 @@ class LateKey : public box::test::Household {
     page.switch_on();
     play(3s);
     switch_on(1, auth::Terms{1, 2}, 20'000, 1s).box.close(now);
-    play(1s);
+    play(lead);
     page.key_delay = delay;
     page.press(key);
     play(25s);
@@ -56,10 +55,12 @@ class LateKey : public box::test::Household {
 
 TEST_F(LateKey, ThatPausesUndoesNothing) { EXPECT_GE(resume_after({Button::kPause}, 4s), 20'000); }
 TEST_F(LateKey, ThatPlaysLetsWhatIsThenWatchedCount) {
-  EXPECT_LT(resume_after({Button::kPlay}, 12s), 1000);
+  EXPECT_THAT(resume_after({Button::kPlay}, 12s, 13s),
+              testing::AllOf(testing::Gt(700), testing::Lt(1100)));
 }
-TEST_F(LateKey, ExpectedToFailThatJumpsUndoesNothing) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(resume_after({Button::kJump, 5000}, 12s), 20'000), "resume");
+TEST_F(LateKey, ThatPlaysUndoesNothing) { EXPECT_GE(resume_after({Button::kPlay}, 12s), 20'000); }
+TEST_F(LateKey, ThatJumpsUndoesNothing) {
+  EXPECT_GE(resume_after({Button::kJump, 5000}, 12s), 20'000);
 }
 TEST_F(LateKey, CountsIfItWasOnlyALittleLate) {
   EXPECT_LT(resume_after({Button::kPause}, 1s), 500);

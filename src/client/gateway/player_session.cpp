@@ -20,11 +20,8 @@ constexpr Duration kLongAgo = 1h;
 
 }  // namespace
 
-// To doubt a pause costs the household a few seconds at most. To doubt a key that sets the picture
-// moving can cost it all that is watched until the next one.
 void PlayerSession::press(settop::Press key, Duration delay) {
-  const bool is_doubted = key.button == settop::Press::Button::kPause && delay >= kLongestLag;
-  deck_.call(is_doubted ? box::Keys::kLate : box::Keys::kFresh);
+  deck_.call(box::Keys{.late_by = delay >= kLongestLag ? delay : Duration{}});
   deck_.press(key);
 }
 
@@ -73,6 +70,12 @@ void PlayerSession::sought(Time now) {
   sitting_.reached_at = now;
   sitting_.lull = Lull::kNone;
   key_pressed();
+}
+
+// An app may show an advert after it has read the manifest, and that is no outage.
+void PlayerSession::set_off(Time now) {
+  if (!sitting_.reported) sitting_.reached_at = now;
+  fetches();
 }
 
 void PlayerSession::began_unasked(std::optional<FrameIndex> found) {

@@ -40,13 +40,15 @@ class PlayerSession final : public settop::Screen {
       : order_(std::move(order)), deck_(deck), player_(player) {}
 
   void open(Time now, std::optional<FrameIndex> frame, box::Opening opening);
-  void quit();     // the viewer has left
-  void suspend();  // the player may come back
+  void forget_grant() { order_.grant.clear(); }  // so the film is opened by its name
+  void quit();                                   // the viewer has left
+  void suspend();                                // the player may come back
 
   // What the viewer did.
   void key_pressed();
   void press(settop::Press key, Duration delay);  // for the box, after so long on its way
   void sought(Time now);
+  void set_off(Time now);  // the player has asked for its first picture
   void viewer_leaves() { deck_.call(Deck::Signal::kViewerLeaves); }
   // The player starts where no viewer chose to. A later saved place stays until the player passes
   // it or the viewer seeks, unless that place is no longer the one that was `found` earlier.

@@ -42,6 +42,7 @@ store::Save read_save(const wire::Save& request, SubscriberId subscriber, std::u
           .finished = request.finished() || (ending.reached_end() && request.frame() == 0),
           .evidence = unseen ? Evidence::kFetched : evidence_numbered(request.evidence()),
           .unattended = request.unattended() || ending.stopped_by() == wire::DISPLACED,
+          .key_came_late = request.key_came_late() && ending.stopped_by() != wire::DISPLACED,
           .viewer_left = ending.viewer_left(),
           .touched = date_until(touched_ms, now)};
 }

@@ -130,7 +130,11 @@ const SavedPlace* Places::opened_and_left_after(const SavedPlace* place) const {
     return one.opened < other.opened;
   };
   return last_of(slots_, was_opened_before, [&](const SavedPlace& saved) {
-    return place != nullptr && saved.opened > place->reached && &saved == last_fact(saved.screen);
+    if (place == nullptr || saved.opened == Date{} || &saved != last_fact(saved.screen)) {
+      return false;
+    }
+    return saved.opened > place->reached ||
+           (place->screen == saved.screen && counts_for_household(*place));
   });
 }
 

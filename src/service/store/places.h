@@ -29,7 +29,9 @@ struct SavedPlace {
   Date reached{};  // by the picture
   Date touched{};  // the session's opening, or its viewer's last key
   Date saved{};    // 1970 for a place of the first release, which kept no dates
-  Date opened{};  // when the viewer chose the film; kept only where they left after unattended play
+  // When the viewer asked for this play. It is kept only for an unattended place that they then
+  // left, or that a late key led to, which counts unless another screen has played since.
+  Date opened{};
 
   // The same scene in an edition that is cut differently, or the nearest that the edition has.
   Place in(const Title& edition) const;

@@ -56,7 +56,8 @@ struct Save {
   bool finished = false;
   Evidence evidence = Evidence::kShown;
   bool unattended = false;
-  bool viewer_left = false;  // with `closing`
+  bool key_came_late = false;  // so an unattended place was asked for, as of `touched`
+  bool viewer_left = false;    // with `closing`
   Date touched{};
   std::optional<StoredGrant> grant;  // if the session was admitted
   bool is_relayed = false;  // the session plays through another node, which has been asked too

@@ -59,22 +59,27 @@ SaveOutcome edit_bookmark(ViewingRecord& record, const Save& save, Date now) {
   return SaveOutcome::kCommitted;
 }
 
+// When the viewer last asked for the play that led to an unattended place, if that is to count.
+Date asked_for_at(const Save& save) {
+  if (!save.unattended) return {};
+  if (save.key_came_late) return save.touched;
+  return save.closing && save.viewer_left && save.grant ? save.grant->opened : Date{};
+}
+
 SaveOutcome save_place(Places& places, const Save& save, Date now) {
   places.redate_those_after(now + kFuture, save.date - 1ms);
   const Parting close = save.viewer_left ? Parting::kViewerLeft : Parting::kClosed;
-  const bool needs_rank = save.closing && save.viewer_left && save.unattended;
-  places.merge(
-      {.place = {save.frame, save.finished, save.evidence},
-       .screen = save.screen,
-       .unattended = save.unattended,
-       .parting = save.closing ? close : Parting::kNone,
-       .session = save.session,
-       .began = save.began,
-       .sequence = save.sequence,
-       .reached = save.date,
-       .touched = save.touched,
-       .saved = now,
-       .opened = needs_rank && save.grant ? std::min(save.grant->opened, save.date) : Date{}});
+  places.merge({.place = {save.frame, save.finished, save.evidence},
+                .screen = save.screen,
+                .unattended = save.unattended,
+                .parting = save.closing ? close : Parting::kNone,
+                .session = save.session,
+                .began = save.began,
+                .sequence = save.sequence,
+                .reached = save.date,
+                .touched = save.touched,
+                .saved = now,
+                .opened = std::min(asked_for_at(save), save.date)});
   if (!is_of(*places.own(save.screen), save)) return SaveOutcome::kSuperseded;
   return is_of(*places.reached_last(save.screen), save) ? SaveOutcome::kCommitted
                                                         : SaveOutcome::kOvertaken;

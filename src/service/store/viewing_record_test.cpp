@@ -24,9 +24,10 @@ struct Session {
   std::uint64_t saves = 0;
 
   Save does(Kind kind, FrameIndex frame, Date date) {
-    return {{},    number, began, ++saves, kind,
-            frame, date,   false, screen,  false,
-            {},    false,  false, began,   StoredGrant{number, began, began + 12h, began}};
+    return {{},     number, began, ++saves,
+            kind,   frame,  date,  false,
+            screen, false,  {},    false,
+            false,  false,  began, StoredGrant{number, began, began + 12h, began}};
   }
 };
 

@@ -37,7 +37,7 @@ void Tracker::jumped(Time now, const Request& request) {
       if (request.resumed_at) session_.began_unasked(request.resumed_at);
       return;
     case Course::kSentOff:
-      begin(request);
+      begin(now, request);
       break;
     case Course::kUnderWay:
       picture_ = buffer_.earliest_target(segment, request.capacity);
@@ -47,9 +47,9 @@ void Tracker::jumped(Time now, const Request& request) {
   if (source_ != Source::kPage && !request.cmcd.buffered) name_estimate(picture_, false, now);
 }
 
-void Tracker::begin(const Request& request) {
+void Tracker::begin(Time now, const Request& request) {
   const SegmentIndex segment = request.resource.segment;
-  session_.fetches();
+  session_.set_off(now);
   if (segment == segments_.at(picture_)) return;
   picture_ = segments_.start_of(segment);
   // Many players begin at the film's start, whatever the playlist says.

@@ -31,7 +31,7 @@ class Tracker {
   enum class Course : std::uint8_t { kCameBack, kSentOff, kUnderWay };
   enum class Source : std::uint8_t { kFetches, kCmcd, kPage };  // each better than the last
 
-  void begin(const Request& request);
+  void begin(Time now, const Request& request);
   void name_estimate(Seconds place, bool finished, Time at);
 
   const Timeline& timeline_;

@@ -421,6 +421,28 @@ TEST_F(HlsViewing, ADisplacedSessionMakesWayThoughItsPlayerKeepsAsking) {
   EXPECT_FALSE(stays);
 }
 
+TEST_F(HlsViewing, APlayerWithCmcdThatStartsLongAfterItsManifestIsAttended) {
+  get({});
+  run(15s);
+  report(0, 20, 0);
+  EXPECT_GT(place, 5);
+  EXPECT_TRUE(attended);
+}
+
+TEST_F(HlsViewing, ExpectedToFailAPlayerWithCmcdThatComesBackWithASeekIsAttended) {
+  stored = 300;
+  report(100, 120, 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(attended), "attended");
+}
+
+TEST_F(HlsViewing, ExpectedToFailWhatPlaysOnAfterAShortSleepIsUnattended) {
+  get({});
+  says(1);
+  run(6s);
+  says(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(attended), "attended");
+}
+
 TEST_F(HlsViewing, AKeyThatComesOutOfALongOutageProvesNoViewer) {
   get({});
   session.was_cut_off(12s);
