@@ -21,3 +21,8 @@ GStreamer was saved 26 s late in the same way, when a firewall began to drop its
 **Cost.** A player whose reports are very uneven may be saved one report early.
 
 **Test.** `Receipts.ARequestVouchesForNothingOnceThePlayersReportsHaveStopped`. `test_mpv_by_udp_goes_on_from_where_it_paused` in tests/test_rtsp.py is expected to fail.
+
+## mpv now gets no UDP
+
+The third cure was built after all, since a refusal that says "ask for TCP" is better than film lost with no word. With `--rtsp-transport=lavf`, mpv asks for UDP, gets 461, and goes on by TCP.
+`test_mpv_that_asks_for_udp_gets_tcp_and_goes_on_from_where_it_paused` replaces the expected failure. The cost is that an mpv which is held to UDP does not play.

@@ -32,16 +32,9 @@ def test_ffmpeg_seeks_and_plays_every_frame_from_there(url):
     assert seen == list(range(40 * FPS, 50 * FPS))
 
 
-class Skipped(Exception):
-    pass
-
-
-@pytest.mark.xfail(raises=Skipped, strict=True, reason="it sends no PAUSE, and stops reading")
-def test_mpv_by_udp_goes_on_from_where_it_paused(url, tmp_path):
-    before, *after = runs_of(frames_from_mpv_across_a_pause(url, tmp_path, "udp"))
-    assert before.start == 0 and len(before) > FPS
-    if after and after[-1].start > before.stop + FPS:
-        raise Skipped
+def test_mpv_that_asks_for_udp_gets_tcp_and_goes_on_from_where_it_paused(url, tmp_path):
+    [run] = runs_of(frames_from_mpv_across_a_pause(url, tmp_path, "lavf"))
+    assert run.start == 0
 
 
 @contextlib.contextmanager

@@ -427,6 +427,25 @@ def test_an_rtsp_viewing_outlasts_a_restart_a_new_master_and_its_token_but_not_i
     assert CableBox(url).ask("DESCRIBE") == 403
 
 
+def test_an_rtsp_url_gives_the_new_master_unless_its_player_goes_on_at_a_time(cluster, tmp_path):
+    def describes(subscriber):
+        return CableBox(urls[subscriber]).ask("DESCRIBE") == 200
+
+    def length_played(subscriber, start):
+        with CableBox(urls[subscriber]) as box:
+            assert box.ask("PLAY", Range=f"npt={start}-") == 200
+            return float(box.headers["Range"].split("-")[1])
+
+    cluster.kvod("ingest", make_small_film(tmp_path / "cut.mp4", 12))
+    urls = {each: rtsp_url(cluster, each, title="cut") for each in (175, 176)}
+    wait_until(lambda: describes(175))
+    assert length_played(175, 0) == length_played(176, 0) == 12
+    cluster.kvod("ingest", make_small_film(tmp_path / "recut.mp4", 8), "--name", "cut",
+                 "--replace", "--places", "keep")
+    wait_until(lambda: length_played(175, 0) == 8)
+    assert length_played(176, 2) == 12
+
+
 def test_an_hls_player_behind_a_proxy_that_keeps_no_connection_finishes_its_film(cluster):
     first = LAST - 9
     player = Fetcher(hls_url(cluster, 76) + f"&start={first * 24 / FPS}")

@@ -198,6 +198,7 @@ class Connection final : public Outbox, public Session::Player {
     const auto cue = Cue::of(*url);
     if (!cue) return refuse(kBadRequest, Cue::kUsage);
     std::string name = grant.empty() ? title->name : url->path.substr(1);
+    auto replacement = replacement_of(*title, name, text);
     return Session::Order{.token = *token,
                           .title = std::move(*title),
                           .audio_track = track,
@@ -205,7 +206,20 @@ class Connection final : public Outbox, public Session::Player {
                           .cue = *cue,
                           .user_agent = request.header("user-agent").value_or(""),
                           .key = std::move(key),
-                          .film = {std::move(name), std::move(grant)}};
+                          .film = {std::move(name), std::move(grant)},
+                          .replacement = std::move(replacement)};
+  }
+
+  // The master that has replaced this one, if a newcomer could open it here by that name.
+  std::optional<Title> replacement_of(const Title& title, const std::string& name,
+                                      const std::string& token_text) const {
+    auto listed = title.retired ? services_.library.find(name) : std::nullopt;
+    if (!listed || listed->protection || listed->id == title.id) return std::nullopt;
+    const auto token = services_.check_token(token_text);
+    if (!token || services_.library.why_not(token->claim, *listed, services_.date())) {
+      return std::nullopt;
+    }
+    return listed;
   }
 
   void describe(const Request& request) {
@@ -221,7 +235,8 @@ class Connection final : public Outbox, public Session::Player {
             fmt::format("v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=kvod\r\nc=IN IP4 0.0.0.0\r\nt=0 0\r\n"
                         "a=range:npt=0-{0:.3f}\r\nm=video 0 RTP/AVP {1}\r\n"
                         "a=rtpmap:{1} MP2T/90000\r\na=control:{2}\r\n",
-                        order->title.timeline.length(), RtpStream::kPayloadType, request.target)});
+                        order->replacement.value_or(order->title).timeline.length(),
+                        RtpStream::kPayloadType, request.target)});
   }
 
   void set_up(const Request& request) {
@@ -230,7 +245,8 @@ class Connection final : public Outbox, public Session::Player {
     }
     auto order = take_order(request);
     if (!order) return;
-    const bool allows_udp = services_.node.rtsp_udp;
+    // Only TCP holds the film back for a player that pauses by ceasing to read.
+    const bool allows_udp = services_.node.rtsp_udp && !order->pauses_unheard();
     const auto transport = Transport::parse(request.header("transport").value_or(""), allows_udp);
     if (!transport) {
       return answer(Response::refusal(

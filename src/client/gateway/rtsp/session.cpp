@@ -67,6 +67,11 @@ void Session::play(Range range, int scale) {
   // Stock players open every film with a range from 0, so that is not the viewer's choice.
   const bool is_first = !session_.has_been_admitted();
   const bool is_unasked = is_first && range.from == 0 && !order_.cue.is_given;
+  // A player that names a time is going on in the master that it had. Any other begins anew.
+  if (is_first && range.from.value_or(0) == 0 && order_.replacement) {
+    order_.title = *order_.replacement;
+    session_.forget_grant();
+  }
   if (is_first && range.from.value_or(0) == 0 && order_.cue.is_given) range.from = order_.cue.time;
   if (!is_first && range.from) range.from = follow_seek(*range.from);
   const Seconds furthest = session_.furthest_jump(io::Loop::now());
@@ -309,9 +314,8 @@ void Session::reach_end() {
 // A player says when it pauses, so what it has received is what it has shown. But mpv says nothing,
 // and reads on into a cache of minutes.
 void Session::name_place(FrameIndex frame, bool finished, Time at) {
-  const bool pauses_unheard = order_.user_agent.starts_with("libmpv");
-  session_.reached({frame, finished, pauses_unheard ? Evidence::kFetched : Evidence::kReported},
-                   at);
+  session_.reached(
+      {frame, finished, order_.pauses_unheard() ? Evidence::kFetched : Evidence::kReported}, at);
 }
 
 void Session::closed(const settop::Notice& notice) {

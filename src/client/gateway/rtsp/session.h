@@ -34,6 +34,9 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     std::string user_agent;
     std::string key;  // in the book of passes
     PlayerSession::Order film;
+    std::optional<Title> replacement;  // what the URL means now, if `title` is an earlier viewing's
+
+    bool pauses_unheard() const { return user_agent.starts_with("libmpv"); }
   };
 
   Session(Order order, Carrier carrier, Player& player, const Services& services,
