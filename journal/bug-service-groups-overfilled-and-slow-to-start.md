@@ -25,3 +25,16 @@ And faster starts brought up to 80 stalls. The first guess was the rebooted boxe
 The stalled viewers were already playing, and the starts had left too little for the film that they were owed. Starts now leave room for those arrears.
 
 A fuller group still has longer waits, since each jump needs about 2.5 s of film beyond its stream.
+
+## No order between nodes
+
+Each node started its own jumps from its own part of the spare. So where 35 viewers of one node skipped at once, later jumps at its two peers passed them. These are six seeds of `ServiceGroups.LaterJumpsAtOtherNodesDoNotPassThoseThatWait`.
+
+| Nodes report how long their oldest jump has waited, and | Median wait | Longest |
+|---|---|---|
+| do nothing with it | 3.2 to 4.5 s | 10 to 17 s |
+| let an older one go first | 3.8 to 6.7 s | 12 to 27 s, since the yielding nodes' parts lay idle |
+| divide the spare by it | 1.7 to 2.6 s | 9 to 36 s, and three broke the budget |
+| do both, which was kept | 2.0 to 2.5 s | 8 to 12 s |
+
+The order holds to within two seconds. A node also leaves out of its part what its peers' starts still use.

@@ -161,7 +161,6 @@ def test_viewers_of_a_small_lone_server_have_no_gap_soon_after_it_is_wiped(
     scenario(tmp_path, "wiped-lone-server", seeds, promises)
 
 
-@open_bug("each grant ends the start before it")
 def test_tapping_skip_on_a_slow_line_loses_no_film(tmp_path):
     scenario(tmp_path, "tapping-skip-on-a-slow-line", [1], {"isolation"})
 

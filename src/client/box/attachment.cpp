@@ -99,7 +99,8 @@ Time Attachment::repeat_due() const {
   if (unanswered_ > kDeafAfter) return sent_ + kSlowRepeat;
   Duration interval = pressed_ && !busy_ ? kKeepAlive : kPatientKeepAlive;
   if (unanswered_ > 0) interval = kAnswerWait;
-  if (!granted() && in_crowd_) {
+  const bool is_queued = standing_since_ != kNever;
+  if (!granted() && (in_crowd_ || (asks_seldom_ && is_queued))) {
     interval = std::min(interval, kCrowdRepeat);
   } else if (!granted()) {
     interval = std::min(interval, std::clamp((sent_ - demanded_) / 8, kRepeat, kSlowRepeat));
@@ -160,7 +161,7 @@ void Attachment::receive(Time now, const wire::Packets& packets) {
 }
 
 Time Attachment::silent_at() const {
-  if (busy_ || heard_ < wary_until_) return heard_ + kSilenceAfterAlarm;
+  if (busy_ || asks_seldom_ || heard_ < wary_until_) return heard_ + kSilenceAfterAlarm;
   return heard_ + (pressed_ ? kSilence : kPatientSilence);
 }
 

@@ -22,6 +22,9 @@ class Attachment {
   void ask_now() { copies_owed_ = 2; }
   // A box that is not pressed for film gives the node longer to answer.
   void set_pressed(bool pressed) { pressed_ = pressed; }
+  // A box with neither picture nor beacons draws only answers, which no lease covers, and its whole
+  // street may be so placed. Haste would save it no film, so it asks seldom.
+  void ask_seldom(bool seldom) { asks_seldom_ = seldom; }
   // If it hears no beacon, it asks often, to see whether the node flaps. That is for a trial only.
   void poll_for_want_of_beacons() { polls_ = true; }
   void stop_polling() { polls_ = false; }
@@ -113,6 +116,7 @@ class Attachment {
   int unanswered_ = 0;  // Wants sent since its last answer
   std::uint32_t wants_heard_ = 0;
   bool pressed_ = true;
+  bool asks_seldom_ = false;
   bool is_orphan_ = false;
   bool in_crowd_ = false;
   bool serving_ = true;

@@ -101,6 +101,9 @@ void Intake::assembled(Time now, wire::BlockRef block) {
   if (piece.track == wire::Track::kPlay && line_kbps_ > 0) {
     block_on_line_ =
         to_duration(static_cast<double>(block->shape().bytes) / bytes_per_s(line_kbps_));
+    constexpr int kBlocksRemembered = 100;
+    large_block_on_line_ =
+        std::max(block_on_line_, large_block_on_line_ - large_block_on_line_ / kBlocksRemembered);
   }
   assembled_ = std::move(block);
 }

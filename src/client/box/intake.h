@@ -53,6 +53,8 @@ class Intake final : private transport::Reassembler::Owner {
   const Needs& needs() const { return needs_; }
   const Outlook& outlook() const { return outlook_; }
   const transport::ReassemblyCounters& counters() const { return reassembler_.counters(); }
+  // How long the line has lately taken for one. None if its rate is not known.
+  Duration large_block_on_line() const { return large_block_on_line_; }
 
  private:
   struct Missing {
@@ -75,7 +77,8 @@ class Intake final : private transport::Reassembler::Owner {
 
   const Title& title_;
   ClientBuffer& buffer_;
-  std::uint32_t line_kbps_;   // 0 if it is not known
+  std::uint32_t line_kbps_;  // 0 if it is not known
+  Duration large_block_on_line_{};
   Duration block_on_line_{};  // the time that the last block of play took of that
   transport::Reassembler reassembler_;
   wire::BlockRef assembled_;

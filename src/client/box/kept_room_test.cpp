@@ -195,7 +195,7 @@ TEST_F(KeptRoomInAWideStreet, OnceOverbookedGivesJumpsWhatIsFreeButNoPausedViewe
   for (const Home& home : loners) EXPECT_GT(home.frames.back().first, now - 1s);
 }
 
-TEST_F(KeptRoomInAWideStreet, ExpectedToFailAnswersToBoxesThatWaitFitTheLinksMargin) {
+TEST_F(KeptRoomInAWideStreet, AnswersToBoxesThatWaitFitTheLinksMargin) {
   gather_crowd();
   run_without_multicast(4s);
   double bytes = 0;
@@ -207,7 +207,7 @@ TEST_F(KeptRoomInAWideStreet, ExpectedToFailAnswersToBoxesThatWaitFitTheLinksMar
   }
   run_without_multicast(3s);
   const double streams = bytes / 3 / (access::test::kBitrateKbps * 1000 / 8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(streams, 0.15 * 60), "streams");
+  EXPECT_LT(streams, 0.15 * 60);
 }
 
 }  // namespace

@@ -273,6 +273,7 @@ void Playback::advance(Time now) {
   if (roaming_) {
     fetch(now);
     roaming_->advance(now, {.starving = starving(now),
+                            .dark = playout_.in_gap() || playout_.phase() == Phase::kInterrupted,
                             .pressed = intake_.lacking() || !waiting_.empty(),
                             .nearly_dry = nearly_dry(now),
                             .settled = admitted() && waiting_.empty() && !breaker_.resting(),
@@ -292,7 +293,7 @@ void Playback::advance(Time now) {
   deadline_ =
       std::min({deadline_, playout_.deadline(), breaker_.rests_until(), check_in_.deadline(),
                 blank_.deadline(), intake_.starving(now) ? kNever : intake_.starves_at()});
-  if (waiting_.withheld()) deadline_ = std::min(deadline_, withhold_until_);
+  if (waiting_.withheld()) deadline_ = std::min(deadline_, withholds_until());
 }
 
 // A rebooted box that is kept waiting has no picture to lose, so it too may try another node.

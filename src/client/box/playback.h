@@ -122,6 +122,8 @@ class Playback {
   void take_effect(Time now, WaitingCommands::Entry entry);
   std::uint32_t demand(Time now);
   bool grant(Time now, std::uint32_t number);  // true if that is news
+  Duration longest_start() const;
+  Time withholds_until() const;
   bool withholds(Time now) const;
   void end_rest(Time now);
   FrameIndex origin() const;
@@ -188,7 +190,7 @@ class Playback {
   std::uint32_t numbers_ = 1;   // as the node does: the opening is 1, and a command may be renewed
   std::uint32_t current_number_ = 0;
   WaitingCommands waiting_;
-  Time withhold_until_{};
+  Time control_granted_at_ = Time::min();
   Time pressed_at_{};  // or admitted
 
   std::int64_t began_ms_;

@@ -15,6 +15,7 @@ constexpr Duration kSameMoment = std::chrono::seconds(2);  // for the acts of tw
 constexpr Duration kOutage = std::chrono::seconds(10);  // of a still picture, while a control waits
 constexpr BlockIndex kWorthAPatch = 4;
 constexpr Duration kTimeToBridge = std::chrono::milliseconds(700);  // after a control's grant
+constexpr Duration kTimeToBridgeSlowly = std::chrono::seconds(4);
 
 // Nobody is told of the box's own play after an interruption until it can take effect.
 bool is_unannounced(const Command& command) { return command.automatic && command.id == 0; }
@@ -154,7 +155,19 @@ void Playback::issue(Time now, const Command& command) {
 
 // Each grant takes the feed from the command before. A viewer who keeps pressing would starve them
 // all, so the node hears of the next only once the picture has film to last until that one starts.
-bool Playback::withholds(Time now) const { return now < withhold_until_ && playout_.runs_dry(now); }
+bool Playback::withholds(Time now) const {
+  return now < withholds_until() && playout_.runs_dry(now, longest_start());
+}
+
+Duration Playback::longest_start() const {
+  return playout_.slow_start(intake_.large_block_on_line());
+}
+
+// A slow line also gains slowly on its picture, once that has started.
+Time Playback::withholds_until() const {
+  return control_granted_at_ +
+         (longest_start() > kTimeToBridge ? kTimeToBridgeSlowly : kTimeToBridge);
+}
 
 Command Playback::announce(Time now, Command command) {
   command.id = ++commands_;
@@ -172,7 +185,7 @@ void Playback::start_over(Time now, Command command) {
 
 bool Playback::grant(Time now, std::uint32_t number) {
   if (!waiting_.grant(now, number)) return false;
-  if (waiting_.granted()->command.id != 0) withhold_until_ = now + kTimeToBridge;
+  if (waiting_.granted()->command.id != 0) control_granted_at_ = now;
   return true;
 }
 

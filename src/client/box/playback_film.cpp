@@ -110,7 +110,7 @@ void Playback::fetch(Time now) {
   const Attachment& source = roaming_->source();
   // A box whose control has just been granted has no lead to be patient with, and few are so
   // placed.
-  const bool is_patient = source.is_late(now) && now >= withhold_until_ + kTimeToGainALead;
+  const bool is_patient = source.is_late(now) && now >= withholds_until() + kTimeToGainALead;
   auto [asks, copies] = intake_.take_asks(now, source.reception(), is_patient);
   if (asks.holes().empty() || breaker_.resting()) return;
   if (roaming_->current().busy()) {

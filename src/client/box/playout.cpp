@@ -1,5 +1,7 @@
 #include "client/box/playout.h"
 
+#include <cmath>
+
 #include "client/box/timing.h"
 
 namespace kvod::box {
@@ -16,6 +18,8 @@ constexpr Seconds kGapsApart = 4;  // any nearer, and they are one spell
 constexpr Duration kStartMargin = 20ms;
 constexpr Duration kSlowCushion = 900ms;  // for a large block, and its repair
 constexpr Duration kEnoughToBridge = 1s;  // from one start to the next
+constexpr Duration kTimeToGrant = 100ms;
+constexpr Duration kSureLead = 1500ms;  // that every box comes to hold
 // A crowd may open together on a link that its node has yet to measure, and no pace foretells that.
 constexpr Duration kOpeningCushion = 450ms;
 
@@ -67,7 +71,10 @@ bool Playout::ready(Time now, const Command& command, const Reception& reception
   const BlockIndex next = buffer_.runs_from(first).first.until;
   if (next == first || next == timeline_.blocks()) return next > first;
   const Duration in_hand = to_duration(timeline_.start_of(next) - timeline_.time_of(command.frame));
-  if (feed.overtaken && phase_ == Phase::kPlaying && in_hand < left_to_show(now)) return false;
+  if (feed.overtaken && phase_ == Phase::kPlaying &&
+      in_hand < std::min(left_to_show(now), kEnoughToBridge)) {
+    return false;
+  }
   if (feed.slow) return in_hand >= kSlowCushion;
   if (phase_ == Phase::kWaiting && in_hand < kOpeningCushion) return false;
   const bool cushioned = in_hand > to_duration(kCushion);
@@ -81,11 +88,18 @@ bool Playout::ready(Time now, const Command& command, const Reception& reception
 
 Duration Playout::left_to_show(Time now) const {
   const BlockIndex lacking = buffer_.runs_from(timeline_.block_of(next_)).first.until;
-  return std::min(course_.due(timeline_.first_frame(lacking)) - now, kEnoughToBridge);
+  return course_.due(timeline_.first_frame(lacking)) - now;
 }
 
-bool Playout::runs_dry(Time now) const {
-  return phase_ == Phase::kPlaying && !gap_since_ && left_to_show(now) < kEnoughToBridge &&
+// It may begin at a block's last frame.
+Duration Playout::slow_start(Duration block) const {
+  const double blocks = 1 + std::ceil(to_seconds(kSlowCushion) / timeline_.block_length());
+  return to_duration(blocks * to_seconds(block));
+}
+
+bool Playout::runs_dry(Time now, Duration start) const {
+  const Duration enough = std::clamp(start + kTimeToGrant, kEnoughToBridge, kSureLead);
+  return phase_ == Phase::kPlaying && !gap_since_ && left_to_show(now) < enough &&
          buffer_.runs_from(timeline_.block_of(next_)).first.until < timeline_.blocks();
 }
 

@@ -74,7 +74,9 @@ class Playout {
   bool over() const;
   bool played_out() const { return phase_ == Phase::kEnded && course_.speed == 1; }
   // It plays, and has too little film to last from one start to the next.
-  bool runs_dry(Time now) const;
+  bool runs_dry(Time now, Duration start) const;
+  // The longest that a slow start takes to bring a picture, if a block can take so long.
+  Duration slow_start(Duration block) const;
   FrameIndex next() const { return next_; }  // to be presented
   // Where a control goes on from. Behind a decoder that is short of `next`.
   FrameIndex place() const;

@@ -360,6 +360,7 @@ void Roaming::ask_for_sample(Time now) {
 }
 
 void Roaming::send_want(Time now, Attachment& attachment) {
+  attachment.ask_seldom(condition_.dark && !current_->hears_multicast());
   if (now < attachment.want_due()) return;
   wire::Want want = make_want_();
   want.set_homecoming(&attachment != current_.get() && is_by_choice(trial_->cause));

@@ -19,6 +19,7 @@ class Roaming {
   // What the session feels, as far as it bears on moving.
   struct Condition {
     bool starving = false;
+    bool dark = false;             // its picture has stopped for want of film
     bool pressed = false;          // it lacks film that it needs soon, or a command waits
     bool nearly_dry = false;       // the picture will stop within half a second
     bool settled = false;          // admitted, with no command waiting

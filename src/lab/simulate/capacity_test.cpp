@@ -77,17 +77,18 @@ fault = [{ at_s = 22, kind = "kill", target = "server:0" }]
   EXPECT_EQ(last.gap_frames, 0);
 }
 
-// An access node whose link brings it no more than so many streams, behind a queue of 100 ms.
+// An access node whose link brings it no more than so many streams, behind a queue.
 class NarrowIntake final : public wire::Endpoint {
  public:
-  NarrowIntake(Host& host, double bytes_per_s) : node_(host.endpoint()), bytes_per_s_(bytes_per_s) {
+  NarrowIntake(Host& host, double bytes_per_s, Duration queue = std::chrono::milliseconds(100))
+      : node_(host.endpoint()), bytes_per_s_(bytes_per_s), queue_(queue) {
     host.start(*this);
   }
 
   void receive(Time now, Address from, ByteView datagram) override {
     const Time through = std::max(free_at_, now) + to_duration(datagram.size() / bytes_per_s_);
     if (wire::kind_of(datagram) == wire::Kind::kMedia) {
-      if (through > now + std::chrono::milliseconds(100)) return;
+      if (through > now + queue_) return;
       free_at_ = through;
     }
     node_.receive(now, from, datagram);
@@ -98,10 +99,11 @@ class NarrowIntake final : public wire::Endpoint {
  private:
   wire::Endpoint& node_;
   double bytes_per_s_;
+  Duration queue_;
   Time free_at_{};
 };
 
-TEST(Intake, ExpectedToFailANodeAdmitsNoMoreThanItsLinkBringsIn) {
+TEST(Intake, ANodeAdmitsNoMoreThanItsLinkBringsIn) {
   const auto gaps_behind = [](double streams) {
     const Scratch scratch;
     std::optional<NarrowIntake> intake;
@@ -113,9 +115,35 @@ TEST(Intake, ExpectedToFailANodeAdmitsNoMoreThanItsLinkBringsIn) {
         .tally.gap_frames;
   };
   ASSERT_EQ(gaps_behind(400), 0);
-  const auto gaps = gaps_behind(80);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps, 0), "gaps");
+  EXPECT_EQ(gaps_behind(80), 0);
 }
+
+class IntakeAsWideAsTheBudget : public testing::TestWithParam<int> {};
+
+TEST_P(IntakeAsWideAsTheBudget, CarriesAFullPairsSurvivor) {
+  constexpr std::string_view kFullPair = R"(
+duration_s = 32
+measure_from_s = 18
+cluster = { servers = 4, access_nodes = 2, server_streams = 400, access_streams = 175, box_buffer_s = 8 }
+catalog = { titles = 3000, bitrate_kbps = 1500 }
+network = { core = { loss = 0 }, plant = { loss = 0 } }
+audience = [{ viewers = 170, arrive_s = [0, 17], titles = { zipf = 0 }, start = "spread", controls_per_hour = 0 }]
+fault = [{ at_s = 22, kind = "kill", target = "access:0" }]
+)";
+  const Scratch scratch;
+  std::optional<NarrowIntake> intake;
+  const Report report =
+      simulate(parse_scenario(std::string(kFullPair), {"seed=" + std::to_string(GetParam())}),
+               scratch.path(), {}, [&](Nodes& nodes) {
+                 intake.emplace(nodes.access[1]->host(), 180 * bytes_per_s(1500),
+                                std::chrono::milliseconds(5));
+               });
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+  EXPECT_EQ(report.tally.stall_ms.count, 0);
+  EXPECT_GE(report.mean(report.tally.viewers), 140);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, IntakeAsWideAsTheBudget, testing::Range(1, 7));
 
 Report play(std::string_view file, const std::vector<std::string>& settings) {
   const Scratch scratch;

@@ -117,6 +117,25 @@ event = [{ at_s = 35, over_s = 10, audience = "a", viewers = 46, control = { kin
   EXPECT_LT(report.tally.control_ms.max, 20'000);
 }
 
+TEST_F(ServiceGroups, LaterJumpsAtOtherNodesDoNotPassThoseThatWait) {
+  for (const char* seed : {"seed=2", "seed=4", "seed=6"}) {
+    const Scratch run;
+    report = simulate(parse_scenario(R"(
+duration_s = 110
+cluster = { servers = 3, access_nodes = 3, server_streams = 600, access_streams = 600, service_groups = [100] }
+catalog = { titles = 900, length_s = 5000, bitrate_kbps = 100 }
+network = { plant = { loss = 0 } }
+audience = [{ name = "a", viewers = 60, nodes = [0, 0], service_group = 0, arrive_s = [0, 20], titles = { zipf = 0 }, start = { at_s = [300, 4500] } },
+ { name = "b", viewers = 30, nodes = [1, 2], service_group = 0, arrive_s = [0, 20], titles = { zipf = 0 }, start = { at_s = [300, 4500] }, controls_per_hour = 300, controls = [{ kind = "jump" }] }]
+event = [{ at_s = 35, over_s = 3, audience = "a", viewers = 35, control = { kind = "skip", by_s = [-120, -120] } }]
+)",
+                                     {seed}),
+                      run.path());
+    EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+    EXPECT_LT(report.tally.control_ms.max, 15'000) << seed;
+  }
+}
+
 TEST_F(ServiceGroups, BlocksOfTheFullBitRateDoNotOverrunASmallOnesQueue) {
   play({"catalog.bitrate_kbps=6000", "audience.1.viewers=1", "duration_s=25"});
   EXPECT_EQ(report.tally.stall_ms.count, 0);

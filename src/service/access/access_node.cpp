@@ -45,7 +45,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         network_(network),
         registry_(directory, links_),
         clock_(config.date),
-        upstream_(links_, policy_, registry_, clock_, network, counters_),
+        upstream_(directory, links_, policy_, registry_, clock_, network, counters_),
         links_(raw(config.id), {.cluster = config.cluster_key}, config.seed, network, upstream_,
                counters_),
         buffer_(config.synch_buffer, supply_, counters_),
@@ -113,6 +113,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     sender_.leave_room(now, static_cast<double>(boxes_.take_bytes_sent()));
     sender_.advance(now);
     fetcher_.advance(now);
+    upstream_.intake().deal(now);
     links_.advance(now);
   }
 
@@ -277,6 +278,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     upstream_.review_beacons(now);
     if (!boxes_.knows_date(now)) upstream_.ask_date(now);
     health_.review(now, governor_.excuses_servers());
+    gauges_.review_intake(now, fetcher_.use(), health_.most_lose_film(), upstream_.intake());
     fetcher_.set_late(governor_.rations_asks());
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);
@@ -346,7 +348,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   }
 
   void send(ServerId server, const sharing::ToServer& message) override {
-    upstream_.send(server, message);
+    upstream_.send(now_, server, message);
   }
   std::vector<ServerId> holders(TitleId title) const override { return directory_.holders(title); }
   void granted(Time /*now*/, ViewerId viewer, std::uint32_t command) override {

@@ -81,6 +81,10 @@ void Fetcher::receive(Time now, Address from, ByteView datagram) {
 
 void Fetcher::receive(Time now, Address from, const wire::Packets& packets) {
   if (!trusts(from, packets.count())) return;
+  const wire::Shape shape = packets.first.shape;
+  const double part = static_cast<double>(packets.count()) / static_cast<double>(shape.packets());
+  use_.arrived += from_stream_seconds(part * shape.bytes / stream_bytes_);
+  use_.packets += packets.count();
   if (last_record_->take_sample(packets.first.block, packets.first.shape, packets.count())) return;
   reassembler_.receive(now, from, packets);
 }
@@ -156,6 +160,7 @@ void Fetcher::advance(Time now) {
   for (const transport::Hole& hole : holes) {
     if (hole.asked == 0 && !hole.may_yet_come && !hole.packets.empty()) {
       health_.of(servers_.at(hole.source)).lost(hole.block.title, hole.packets.size());
+      use_.lost += hole.packets.size();
     }
     if (!may_ask(now, hole.block, hole.packets.size(), hole.may_yet_come)) continue;
     const ServerId source = servers_.at(hole.source);

@@ -8,6 +8,7 @@
 
 #include "base/core/directory.h"
 #include "protocol/transport/link/links.h"
+#include "protocol/transport/measure/intake_meter.h"
 #include "protocol/transport/meters.h"
 #include "protocol/transport/reassembly.h"
 #include "protocol/transport/send/hop.h"
@@ -40,6 +41,7 @@ class Fetcher final : transport::Reassembler::Owner {
 
   // The node or its servers are, so much of what seems missing is only waiting in a queue.
   void set_late(bool late) { late_ = late; }
+  const transport::IntakeMeter::Use& use() const { return use_; }
   void advance(Time now);
   Time deadline() const {
     return std::min(agenda_.next(), std::max(reassembler_.deadline(), datagrams_.open_at()));
@@ -70,6 +72,7 @@ class Fetcher final : transport::Reassembler::Owner {
   SynchBuffer& buffer_;
   transport::Links& links_;
   ServerHealth& health_;
+  transport::IntakeMeter::Use use_;
   bool late_ = false;
   transport::Counters& counters_;
   Arrived arrived_;

@@ -8,6 +8,7 @@ namespace {
 constexpr Rate kMoreStreamsAlone = from_streams(0.05);
 constexpr Rate kStartsAlone = from_streams(0.15);
 constexpr Rate kStartsInAHub = from_streams(0.03);
+constexpr Duration kHoldUp = std::chrono::milliseconds(10);
 
 Rate lasting_of(const sharing::AccessFigures& figures) {
   return figures.reserved_streams - figures.starting_streams;
@@ -38,6 +39,7 @@ Gauges::Gauges(const Config& config, const Directory& directory, const Sessions&
       cpu_(cpu),
       governor_(governor),
       link_(config.streams, EchoPanel::kQuorum, EchoPanel::kMembers),
+      intake_(config.streams),
       panel_(sessions.table(), sender, boxes, link_, config.seed),
       limits_(limits_of(config, directory)) {}
 
@@ -45,6 +47,7 @@ void Gauges::set_budget(Rate streams) {
   config_.streams = streams;
   sender_.set_budget(streams);
   link_.set_budget(streams);
+  intake_.set_budget(streams);
 }
 
 void Gauges::note_strain(Time now, double strain) {
@@ -84,6 +87,7 @@ Findings Gauges::findings() const {
 void Gauges::review(Time now, Duration lag, Duration lateness) {
   recall_findings(now);
   panel_.recruit();
+  if (lag > kHoldUp) intake_.note_hold_up(now);
   transport::LinkMeter::Use use = sender_.link_use();
   use.viewers_wait = link_.finding() && policy_.figures(now).waiting_controls > 0;
   transport::LinkMeter::Orders orders = link_.advance(now, use, panel_.witnesses());
@@ -116,11 +120,23 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   limits.impairment = std::max(Rate{}, config_.streams - limits.streams);
   limits.processors = processors_.capacity();
   limits.allowance = allowance;
+  limits.intake = intake_.for_feeds(now);
   limits.short_of_time = governor_.is_short_of_time();
   limits.held_up = governor_.delays_film(now);
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 
-Troubles Gauges::troubles() const { return joined({link_.troubles(), cpu_.troubles()}); }
+// A node that is late loses film in its own sockets.
+void Gauges::review_intake(Time now, const transport::IntakeMeter::Use& use, bool most_lose_film,
+                           IntakeShares& shares) {
+  intake_.advance(now, use, most_lose_film && !governor_.excuses_servers());
+  const Rate feeds = policy_.intake(now);
+  shares.set_link(feeds, intake_.spare_beside(feeds, now));
+  if (intake_.was_overrun(now)) shares.ration(now);
+}
+
+Troubles Gauges::troubles() const {
+  return joined({link_.troubles(), intake_.troubles(), cpu_.troubles()});
+}
 
 }  // namespace kvod::access

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "protocol/transport/measure/cpu_meter.h"
+#include "protocol/transport/measure/intake_meter.h"
 #include "service/access/echo_panel.h"
+#include "service/access/intake_shares.h"
 #include "service/capacity/governor.h"
 #include "service/capacity/processor_meter.h"
 
@@ -11,7 +13,7 @@ sharing::AccessLimits limits_of(const Config& config, const Directory& directory
 // What a node may lease while it is late and has no processor time left. `lasting` is leased now.
 capacity::Allowance allowance_when_spent(Rate lasting, std::size_t sessions, std::size_t peers);
 
-// What an access node can really send: the least of its budget, its link and its
+// What an access node can really send and take in: the least of its budget, its link and its
 // processor. It keeps the sender and policy within that.
 class Gauges {
  public:
@@ -23,6 +25,9 @@ class Gauges {
   // Every 50 ms or so. `lag`: how long after its time this call has come.
   // `lateness`: the longest that the node, or most of its servers, have lately been held up.
   void review(Time now, Duration lag, Duration lateness);
+  // As often. It gives `shares` what the servers may send beside the node's feeds.
+  void review_intake(Time now, const transport::IntakeMeter::Use& use, bool most_lose_film,
+                     IntakeShares& shares);
   void note_strain(Time now, double strain);
   EchoPanel& panel() { return panel_; }
   const EchoPanel& panel() const { return panel_; }
@@ -46,6 +51,7 @@ class Gauges {
   capacity::Governor& governor_;
   capacity::ProcessorMeter processors_;
   transport::LinkMeter link_;
+  transport::IntakeMeter intake_;
   EchoPanel panel_;
   sharing::AccessLimits limits_;  // that policy was last given
 };

@@ -99,6 +99,16 @@ bool ServerHealth::is_own_fault() const {
   return links_.count_up() < 2 || (suspects > 1 && 2 * suspects > in_use);
 }
 
+bool ServerHealth::most_lose_film() const {
+  int losing = 0;
+  int sound = 0;
+  for (const auto& [server, record] : records_) {
+    if (record.arrived_ < 1) continue;
+    ++(record.lost_ > kMostLost / 2 * record.arrived_ ? losing : sound);
+  }
+  return losing > sound && (losing > 1 || links_.count_up() == 1);
+}
+
 void ServerHealth::distrust(Time now, ServerId server, Record& record) {
   if (now < record.act_at_) return;
   record.act_at_ = now + kActAgain;

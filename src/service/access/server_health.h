@@ -71,6 +71,8 @@ class ServerHealth {
 
   // Every 50 ms or so. A node that runs late loses film by its own fault.
   void review(Time now, bool late);
+  // Of those in use, so that the fault is likely on the node's own link.
+  bool most_lose_film() const;
   Troubles troubles(Time now) const;
 
  private:

@@ -21,17 +21,32 @@ constexpr int kDeafAfter = 10;                                      // beacons
 
 }  // namespace
 
-void Upstream::send(ServerId id, const sharing::ToServer& message) {
+void Upstream::send(Time now, ServerId id, const sharing::ToServer& message) {
   if (!links_.is_up(raw(id))) return;
   Server& server = servers_.at(raw(id));
   if (const auto* ask = std::get_if<sharing::Subscribe>(&message)) {
-    server.feeds[ask->feed] = {};
+    const Feed& feed = server.feeds[ask->feed] = {.backlog = backlog_of(now, *ask)};
+    intake_.expect(id, feed.backlog);
   } else if (const auto* leave = std::get_if<sharing::Unsubscribe>(&message)) {
     server.feeds.erase(leave->feed);
   } else if (const auto* position = std::get_if<sharing::Position>(&message)) {
     note(server, *position);
   }
   links_.send(raw(id), transport::encode(message, server.agreed_offset));
+}
+
+ByteCount Upstream::backlog_of(Time now, const sharing::Subscribe& ask) const {
+  const Title* title = directory_.find(ask.title);
+  if (title == nullptr || ask.use >= sharing::Use::kFill || ask.blocks.empty()) return {};
+  const Seconds late = to_seconds(now - due_at(title->timeline, ask.phase, ask.blocks.hull().from));
+  const Seconds all = static_cast<double>(ask.blocks.size()) * title->timeline.block_length();
+  return bytes_in(std::clamp(late, 0.0, all), title->rate);
+}
+
+void Upstream::tell_share(ServerId server, Rate share) {
+  wire::link::Message message;
+  message.set_intake_share(static_cast<float>(to_streams(share)));
+  links_.send(raw(server), std::move(message));
 }
 
 void Upstream::ask_date(Time now) {
@@ -74,9 +89,11 @@ bool Upstream::is_excused(Time now, PeerId id) const {
 }
 
 void Upstream::asked(Time now, PeerId id, const wire::link::Ask& ask) {
-  if (!ask.scan() && ask.packets().empty() && servers_.contains(id) && !is_excused(now, id)) {
-    listen(now, id, servers_.at(id), true);
+  if (ask.scan() || !ask.packets().empty() || !servers_.contains(id)) return;
+  if (const Title* title = directory_.find(TitleId{ask.title()})) {
+    intake_.expect(ServerId{id}, bytes_in(title->timeline.block_length(), title->rate));
   }
+  if (!is_excused(now, id)) listen(now, id, servers_.at(id), true);
 }
 
 void Upstream::listen(Time now, PeerId id, Server& server, bool listening) {
@@ -132,6 +149,7 @@ void Upstream::link_down(Time now, PeerId server) {
   listen(now, server, servers_.at(server), false);
   for (const auto& [group, joins] : servers_.at(server).joins) network_.leave(group);
   servers_.erase(server);
+  intake_.forget(ServerId{server});
   registry_.lose(ServerId{server});
   policy_.server_down(now, ServerId{server});
 }
@@ -157,9 +175,13 @@ void Upstream::message(Time now, PeerId id, const wire::link::Message& message) 
     return;
   }
   if (const auto* denied = std::get_if<sharing::Denied>(&*decoded)) {
-    server.feeds.erase(denied->feed);
+    if (const auto feed = server.feeds.extract(denied->feed); feed && !feed.mapped().granted) {
+      intake_.expect(ServerId{id}, ByteCount{} - feed.mapped().backlog);
+    }
   } else if (const auto* granted = std::get_if<sharing::Granted>(&*decoded)) {
     if (server.feeds.contains(granted->feed)) server.feeds[granted->feed].granted = message;
+  } else if (const auto* load = std::get_if<sharing::Load>(&*decoded)) {
+    intake_.note_size(ServerId{id}, load->capacity);
   } else if (const auto* news = std::get_if<sharing::StreamNews>(&*decoded)) {
     server.news[{news->title, news->stream}] = message;
     if (news->blocks.empty()) server.news.erase({news->title, news->stream});

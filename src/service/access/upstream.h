@@ -8,6 +8,7 @@
 
 #include "base/core/trouble.h"
 #include "protocol/transport/link/links.h"
+#include "service/access/intake_shares.h"
 #include "service/access/lost_peers.h"
 #include "service/access/registry_client.h"
 #include "service/access/stand_in_clock.h"
@@ -21,16 +22,19 @@ class Upstream final : public transport::Links::Listener {
  public:
   using PeerId = transport::Links::PeerId;
 
-  Upstream(transport::Links& links, sharing::AccessPolicy& policy, RegistryClient& registry,
-           StandInClock& clock, wire::Network& network, transport::Counters& counters)
-      : links_(links),
+  Upstream(const Directory& directory, transport::Links& links, sharing::AccessPolicy& policy,
+           RegistryClient& registry, StandInClock& clock, wire::Network& network,
+           transport::Counters& counters)
+      : directory_(directory),
+        links_(links),
         policy_(policy),
         registry_(registry),
         clock_(clock),
         network_(network),
         counters_(counters) {}
 
-  void send(ServerId server, const sharing::ToServer& message);
+  IntakeShares& intake() { return intake_; }
+  void send(Time now, ServerId server, const sharing::ToServer& message);
   void ask_date(Time now);  // of each server that has not been asked for a second
 
   // Each server multicasts a beacon, to show that its groups reach the node. If their link may
@@ -54,6 +58,7 @@ class Upstream final : public transport::Links::Listener {
   struct Feed {
     std::optional<wire::link::Message> granted;
     bool overdue = false;  // it was not yet granted at the last review
+    ByteCount backlog;     // that was due already when it was asked for
   };
   // All that the two have told each other in terms of their clocks.
   struct Server {
@@ -73,11 +78,14 @@ class Upstream final : public transport::Links::Listener {
   };
 
   static void note(Server& server, const sharing::Position& position);
+  ByteCount backlog_of(Time now, const sharing::Subscribe& ask) const;
+  void tell_share(ServerId server, Rate share);
   bool is_excused(Time now, PeerId id) const;
   void listen(Time now, PeerId id, Server& server, bool listening);
   void leave_groups(Time now, Server& server);
   void regroup(Time now, PeerId server, const wire::link::Membership& membership);
 
+  const Directory& directory_;
   transport::Links& links_;
   sharing::AccessPolicy& policy_;
   RegistryClient& registry_;
@@ -88,6 +96,7 @@ class Upstream final : public transport::Links::Listener {
   absl::flat_hash_map<Address, PeerId> by_address_;
   bool hears_groups_ = true;
   LostPeers lost_peers_;
+  IntakeShares intake_{std::bind_front(&Upstream::tell_share, this)};
 };
 
 }  // namespace kvod::access

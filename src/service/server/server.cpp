@@ -140,6 +140,8 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
       sender_.receiver(node).confirm(message.membership_seen());
     } else if (message.has_hears_groups()) {
       sender_.receiver(node).set_hears_groups(message.hears_groups());
+    } else if (message.has_intake_share()) {
+      sender_.limit_intake(node, from_streams(message.intake_share()));
     } else if (message.has_viewing()) {
       testify(now, node, message.viewing());
     } else if (message.has_asks_date()) {

@@ -272,6 +272,17 @@ AccessFigures AccessPolicy::figures(Time now) const {
           .longest_turn = to_seconds(state_->work_.longest_turn())};
 }
 
+// Feeds that have yet to begin are worth leaving out only if the link may be nearly full.
+Rate AccessPolicy::intake(Time now) const {
+  if (const Rate most = state_->feeds_.intake();
+      most < std::min(state_->limits_.streams, state_->limits_.intake) / 2) {
+    return most;
+  }
+  Rate flowing;
+  for (const auto& [id, film] : state_->films_) flowing += Feeds::flowing(film, now);
+  return flowing;
+}
+
 Rate AccessPolicy::leased_in(const ServiceGroup& group) const {
   return state_->plant_.service_groups().leased(group);
 }

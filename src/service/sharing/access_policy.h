@@ -24,8 +24,9 @@ struct AccessLimits {
   Rate impairment;              // the streams of its budget that it cannot carry for now
   Rate processors = capacity::kAmpleProcessors;  // the work that they can do
   capacity::Allowance allowance;
-  bool short_of_time = false;  // so better sharing can wait, and peers should send it nobody
-  bool held_up = false;        // for so long that this may be why a picture has stopped
+  Rate intake = Rate::unlimited();  // that its feeds may take, if its link is narrower in than out
+  bool short_of_time = false;       // so better sharing can wait, and peers should send it nobody
+  bool held_up = false;             // for so long that this may be why a picture has stopped
 
   bool operator==(const AccessLimits&) const = default;
 };
@@ -194,6 +195,8 @@ class AccessPolicy {
   void for_each_viewer(const std::function<void(TitleId, Mode)>& visit) const;  // in any order
   // The blocks of a fill that have not yet fallen due.
   BlockSet unfilled(TitleId title, Track track) const;
+  // What its feeds bring in just now, at their own pace.
+  Rate intake(Time now) const;
   AccessFigures figures(Time now) const;
   Rate leased_in(const ServiceGroup& group) const;
   // Roughly the bytes that its records take. It walks them all.

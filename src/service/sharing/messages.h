@@ -120,6 +120,9 @@ struct ServiceGroupShare {
   std::uint32_t ticket = 0;  // that start's place among the nodes'; 0: there is none
   Rate starting;
   bool is_short = false;  // it has lately found no room for a viewer who was admitted
+  // The whole seconds for which its oldest control has waited for a start, and for room.
+  std::uint32_t start_waited = 0;
+  std::uint32_t room_waited = 0;
 
   bool operator==(const ServiceGroupShare&) const = default;
 };

@@ -275,6 +275,13 @@ void Lane::obey(Time now, order::LimitServiceGroup& order) {
   limit.longest_train = order.longest_train;
 }
 
+void Lane::obey(Time now, order::LimitIntake& order) {
+  std::optional<LeaseClock>& intake = clients_.at(order.id).receiver.intake;
+  if (order.share == Rate::unlimited()) return intake.reset();
+  if (!intake) intake.emplace(hop_);
+  intake->set_rate(now, order.share);
+}
+
 void Lane::obey(Time now, order::GiveWay& order) { outlet_.give_way(meant_for(now), order.time); }
 
 LaneIndex Lane::lane_of_asks(ReceiverId id) const {

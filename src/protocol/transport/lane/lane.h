@@ -82,6 +82,7 @@ class Lane {
   void obey(Time now, order::TrimAsk& order);
   void obey(Time now, order::Limits& order);
   void obey(Time now, order::LimitServiceGroup& order);
+  void obey(Time now, order::LimitIntake& order);
   void obey(Time now, order::GiveWay& order);
   // To another lane, or at once to this one.
   template <typename Message>

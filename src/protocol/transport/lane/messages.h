@@ -207,6 +207,10 @@ struct LimitServiceGroup {
   Rate spare;  // this lane's part
   std::size_t longest_train;
 };
+struct LimitIntake {
+  ReceiverId id;
+  Rate share;  // this lane's part
+};
 // Messages have taken the link for so long.
 struct GiveWay {
   Duration time;
@@ -214,13 +218,14 @@ struct GiveWay {
 
 }  // namespace order
 
-using Order = std::variant<order::AddReceiver, order::RemoveReceiver, order::Describe, order::Seat,
-                           order::ShareLine, order::WatchLine, order::LeaseAsks, order::LeaseStart,
-                           order::FinishShowing, order::RetireFeed, order::OpenRide,
-                           order::CloseRide, order::OpenGroup, order::CloseGroup, order::FitGroup,
-                           order::GroupTrains, order::Load, order::Add, order::Deliver, order::Skip,
-                           order::ChargeParity, order::PayParity, order::Ask, order::DeliverAsked,
-                           order::TrimAsk, order::Limits, order::LimitServiceGroup, order::GiveWay>;
+using Order =
+    std::variant<order::AddReceiver, order::RemoveReceiver, order::Describe, order::Seat,
+                 order::ShareLine, order::WatchLine, order::LeaseAsks, order::LeaseStart,
+                 order::FinishShowing, order::RetireFeed, order::OpenRide, order::CloseRide,
+                 order::OpenGroup, order::CloseGroup, order::FitGroup, order::GroupTrains,
+                 order::Load, order::Add, order::Deliver, order::Skip, order::ChargeParity,
+                 order::PayParity, order::Ask, order::DeliverAsked, order::TrimAsk, order::Limits,
+                 order::LimitServiceGroup, order::LimitIntake, order::GiveWay>;
 
 namespace report {
 

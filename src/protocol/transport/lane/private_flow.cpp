@@ -18,6 +18,8 @@ constexpr Duration kLongestBlock = 1s;
 // The picture may pass a block that has not come.
 constexpr Duration kLookAgain = 200ms;
 constexpr Time kBeforeAll = Time::min();
+// In packets. Many servers' trains meet at random in the queue of a node's link.
+constexpr std::size_t kTrainToAFullLink = 16;
 
 // Four standard deviations more than the expected loss, so that a box can count on no repair.
 std::size_t starting_parity(wire::Shape shape, double loss) {
@@ -114,6 +116,7 @@ Bid PrivateFlow::bid(Time now) {
   bid.ready = true;
   offer_leases(now, bid);
   if (receiver_.service_group != nullptr) hold_to_service_group(now, bid);
+  if (receiver_.intake) hold_to_intake(now, bid);
   return bid;
 }
 
@@ -127,6 +130,24 @@ void PrivateFlow::hold_to_service_group(Time now, Bid& bid) {
                           bid.shown_at >= now + kThinLead;
   const Time open_at = is_on_time ? kNever : receiver_.service_group->spare.credit_at();
   if (open_at > now) bid = {.again = std::min({bid.again, open_at, now + kLookAgain})};
+}
+
+// A stream's own pace is booked on the node's link, and all else is paid from the share. Lost
+// packets and scans are small and urgent, so they go at once, and starts wait the longer for them.
+void PrivateFlow::hold_to_intake(Time now, Bid& bid) {
+  LeaseClock& play = play_.clock(now);
+  is_from_spare_ = bid.lease != &play;
+  const bool is_urgent =
+      request_ != nullptr && (!request_->packets.empty() || bid.lease == &receiver_.asks);
+  // A timer is up to a tick late, which a large share could not make up from its savings.
+  const Time open_at = receiver_.intake->credit_at() - kTick;
+  if (!is_from_spare_ || is_urgent || open_at <= now) return;
+  if (play.credit_at() <= now) {
+    bid.lease = &play;
+    is_from_spare_ = false;
+  } else {
+    bid = {.again = std::min({bid.again, play.credit_at(), open_at, now + kLookAgain})};
+  }
 }
 
 // What was asked for the place that a start has left behind only seems to be overdue.
@@ -183,6 +204,7 @@ Trains PrivateFlow::take(const Turn& turn) {
   most = std::min(most, hop_.to_boxes() ? line.train(now) : longest_train(hop_, line.rate()));
   ServiceGroupLimit* const group = receiver_.service_group;
   if (group != nullptr) most = std::min(most, group->longest_train);
+  if (receiver_.intake) most = std::min(most, kTrainToAFullLink);
   // It saves a round trip, but no lease allows for it. A box that gets it with its first block
   // counts on it for the second.
   if (request_ == nullptr && film_->sent() == 0 && start_.blocks_left > 0) {
@@ -196,6 +218,7 @@ Trains PrivateFlow::take(const Turn& turn) {
   Trains trains = request_ != nullptr ? requests_.cut(now, *request_, most) : cut_film(now, most);
   if (hop_.to_boxes()) receiver_.line.carry(now, bytes_of(trains));
   if (group != nullptr && is_from_spare_) group->spare.charge(now, bytes_of(trains));
+  if (receiver_.intake && is_from_spare_) receiver_.intake->charge(now, bytes_of(trains));
   return trains;
 }
 

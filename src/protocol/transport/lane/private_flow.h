@@ -26,6 +26,7 @@ struct Recipient {
   LeaseClock asks;  // pays for what it asks for by name, and for its part of its groups' parity
   std::optional<Phase> picture;  // a node has many, and so none
   ServiceGroupLimit* service_group = nullptr;
+  std::optional<LeaseClock> intake;  // this sender's share of what a node's link has to spare
   bool obeys = true;
   bool is_watched = false;
 };
@@ -57,6 +58,7 @@ class PrivateFlow final : public Flow {
   bool goes_before(Time now, Time shown_at, const Requests::Request& request) const;
   void offer_leases(Time now, Bid& bid);
   void hold_to_service_group(Time now, Bid& bid);
+  void hold_to_intake(Time now, Bid& bid);
   void choose_film(Time now, Bid& bid);
   Trains cut_film(Time now, std::size_t most);
 
@@ -77,7 +79,7 @@ class PrivateFlow final : public Flow {
   Requests::Request* request_ = nullptr;
   Backlog* backlog_ = nullptr;
   Shipment* film_ = nullptr;
-  bool is_from_spare_ = false;  // of the box's service group
+  bool is_from_spare_ = false;  // of the box's service group, or of the node's intake
 };
 
 }  // namespace kvod::transport

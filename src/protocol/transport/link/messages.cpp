@@ -112,7 +112,9 @@ std::optional<sharing::ServiceGroupReport> report_of(const wire::link::ServiceGr
                           .turn = from_streams(share.turn()),
                           .ticket = share.ticket(),
                           .starting = from_streams(share.starting()),
-                          .is_short = share.is_short()});
+                          .is_short = share.is_short(),
+                          .start_waited = share.start_waited_s(),
+                          .room_waited = share.room_waited_s()});
   }
   return out;
 }
@@ -179,6 +181,8 @@ struct Encoder {
       out.set_group(raw(share.group));
       out.set_leased(on_wire(share.leased));
       out.set_paused(on_wire(share.paused));
+      out.set_start_waited_s(share.start_waited);
+      out.set_room_waited_s(share.room_waited);
       out.set_booked(on_wire(share.booked));
       out.set_in_crowds(on_wire(share.in_crowds));
       out.set_spread(on_wire(share.spread));

@@ -122,6 +122,13 @@ void Sender::limit_spare(const ServiceGroup& group, Rate spare) {
                                ServiceGroupLimit::longest_train_for(hop_.bytes_at(group.streams))});
 }
 
+void Sender::limit_intake(ReceiverId node, Rate share) {
+  // What is not a number becomes the least too.
+  constexpr Rate kLeast = from_streams(0.01);
+  const Rate believed = std::max(kLeast, share);
+  lanes_.post_to_all(order::LimitIntake{node, believed / static_cast<double>(lanes_.size())});
+}
+
 void Sender::show(sharing::RiderId viewer, Phase picture) {
   if (Client* client = client_of(viewer)) client->receiver.show(picture);
 }

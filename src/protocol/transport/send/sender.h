@@ -44,6 +44,8 @@ class Sender final : public sharing::Streams {
   void lease_start(Time now, sharing::RiderId rider, Rate rate, Time until) override;
   void lease_asks(Time now, sharing::RiderId rider, Rate rate) override;
   void limit_spare(const ServiceGroup& group, Rate spare) override;
+  // The most that a node is sent beyond the pace of its streams.
+  void limit_intake(ReceiverId node, Rate share);
   bool is_short_of_spare(Time now) const override { return lanes_.is_short_of_spare(now); }
   void show(sharing::RiderId viewer, Phase picture) override;
   ByteCount backlog(sharing::RiderId rider) const override;

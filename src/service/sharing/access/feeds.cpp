@@ -144,6 +144,13 @@ void Feeds::unlist(FeedId feed) {
   if (const auto listed = films_.extract(feed)) intake_.count(listed.mapped()->rate, -1);
 }
 
+Rate Feeds::flowing(const Film& film, Time now) {
+  const auto flows = [&](const Feed& feed) {
+    return feed.use != Use::kScan && feed.blocks.contains(film.coming(feed.phase, now).from);
+  };
+  return static_cast<double>(std::ranges::count_if(film.feeds, flows)) * film.rate;
+}
+
 Film* Feeds::film_of(FeedId feed) const {
   const auto found = films_.find(feed);
   return found == films_.end() ? nullptr : found->second;

@@ -54,6 +54,8 @@ class Feeds {
 
   std::size_t count() const { return films_.size(); }
   Rate intake() const { return intake_.value(); }  // of them all
+  // Of those that have a block due just now. A scan's pictures are asked for, and do not count.
+  static Rate flowing(const Film& film, Time now);
 
  private:
   void unlist(FeedId feed);

@@ -107,6 +107,10 @@ bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
     return plant_.falls_on_servers(film) > kFew &&
            (servers_.are_full(rate, now) || !servers_.could_back_flash(rate));
   }
+  if (newcomer.request->state != State::kAsking &&
+      feeds_.intake() + plant_.expected_guests() + rate > limits_.intake) {
+    return true;
+  }
   return servers_.are_full(rate, now) || !servers_.could_lose_one(limits_.servers, rate);
 }
 

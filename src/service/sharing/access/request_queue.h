@@ -22,8 +22,13 @@ class RequestQueue {
   };
 
   RequestQueue(const AccessLimits& limits, const Plant& plant, Starter& starter,
-               const Servers& servers, Work& work)
-      : limits_(limits), plant_(plant), starter_(starter), servers_(servers), work_(work) {}
+               const Servers& servers, const Feeds& feeds, Work& work)
+      : limits_(limits),
+        plant_(plant),
+        starter_(starter),
+        servers_(servers),
+        feeds_(feeds),
+        work_(work) {}
 
   // A request that overtakes another keeps its place, so pressing again neither gains nor loses.
   void add(Viewer& viewer, Request request, Time now);
@@ -83,6 +88,7 @@ class RequestQueue {
   const Plant& plant_;
   Starter& starter_;
   const Servers& servers_;
+  const Feeds& feeds_;
   Work& work_;
   absl::btree_map<Key, Viewer*> queue_;
   std::deque<Retry> answered_;  // that the last turn had no time for

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // A report reaches every peer in a small part of this time.
 constexpr Duration kClaimStandsAfter = 100ms;
 constexpr Duration kClaimLapsesAfter = 500ms;
+constexpr Duration kWaitLapsesAfter = 200ms;  // a control that still waits is tried more often
 constexpr AccessId kAfterAllNodes{UINT32_MAX};
 constexpr Rate kNothing = from_streams(0.001);  // leases are rounded to this
 
@@ -80,10 +81,16 @@ Rate ServiceGroupAccount::beside_starts(const Share& own) const {
 }
 
 // Nodes divide it by the loads that they have reported, so that their parts add up. What they have
-// claimed is not spare.
+// claimed is not spare. A node whose starts must let a peer's go first leaves it most of its part.
 // Each can always catch up a little, even while boxes that are moving count twice.
 Rate ServiceGroupAccount::spare(const Share& own) const {
-  const auto weight_of = [](const Share& share) { return share.booked + share.in_crowds; };
+  std::uint32_t longest = told_.start_waited;
+  for (const auto& [id, peer] : peers_) longest = std::max(longest, peer.share.start_waited);
+  const auto weight_of = [longest](const Share& share) {
+    constexpr std::uint32_t kMostHalvings = 3;
+    return (share.booked + share.in_crowds) /
+           std::exp2(std::min(longest - share.start_waited, kMostHalvings));
+  };
   const Rate own_weight = weight_of(told_) + kOneStream;
   Rate weights = own_weight + static_cast<double>(limits_.peers.size()) * kOneStream;
   Rate turn = turn_.streams;
@@ -97,7 +104,13 @@ Rate ServiceGroupAccount::spare(const Share& own) const {
   const Rate room = slack(own, Priority::kControl) - claimed - headroom_of(budget_);
   const Rate rationed = kForUntoldLeases * std::max(Rate{}, room);
   const Rate spare = unleased(own) - claimed - rationed - turn;
-  return std::max(spare, headroom_of(budget_) / 4) * (own_weight / weights);
+  const Rate least = headroom_of(budget_) / 4;
+  const Rate part = std::max(spare, least) * (own_weight / weights);
+  if (longest == 0) return part;
+  // A peer's starts may have begun while its part was larger.
+  Rate beside_peers = spare;
+  for (const auto& [id, peer] : peers_) beside_peers -= peer.share.starting;
+  return std::min(part, std::max(beside_peers, least * (own_weight / weights)));
 }
 
 // Turns go by tickets, as in Lamport's bakery. A start has its least rate even if that is not free,
@@ -193,6 +206,26 @@ Rate ServiceGroupAccount::claimed_before(AccessId node) const {
   return claimed;
 }
 
+std::uint32_t ServiceGroupAccount::Wait::seconds(Time now) const {
+  constexpr std::int64_t kMost = 127;  // one byte of a report
+  return now < lapses_at
+             ? static_cast<std::uint32_t>(std::clamp<std::int64_t>((now - since) / 1s, 0, kMost))
+             : 0;
+}
+
+void ServiceGroupAccount::note_wait(Need need, Time since, Time now) {
+  Wait& oldest = oldest_.at(raw(need));
+  if (since <= oldest.since || now >= oldest.lapses_at) oldest = {since, now + kWaitLapsesAfter};
+}
+
+bool ServiceGroupAccount::peer_goes_first(Need need, Time since, Time now) const {
+  return std::ranges::any_of(peers_, [&](const auto& peer) {
+    const Share& share = peer.second.share;
+    const auto waited = need == Need::kStart ? share.start_waited : share.room_waited;
+    return waited > to_seconds(now - since) + 1;
+  });
+}
+
 std::optional<ServiceGroupShare> ServiceGroupAccount::take_report(Share own, Time now) {
   if (now >= claim_.made_at + kClaimLapsesAfter) end_claim();
   if (now >= turn_.ends_at) turn_ = {};
@@ -200,6 +233,8 @@ std::optional<ServiceGroupShare> ServiceGroupAccount::take_report(Share own, Tim
   own.turn = turn_.streams;
   own.ticket = turn_.ticket;
   own.is_short = now < short_until_;
+  own.start_waited = oldest_[raw(Need::kStart)].seconds(now);
+  own.room_waited = oldest_[raw(Need::kRoom)].seconds(now);
   const bool is_empty = own == Share{.group = own.group};
   told_.group = own.group;
   if (own == told_ && (is_empty || now < told_at_ + HubAccount::kTellEvery)) return std::nullopt;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "service/capacity/budget.h"
 #include "service/sharing/access/hub_account.h"
 
@@ -45,6 +47,12 @@ class ServiceGroupAccount {
   // Any turn lasts as long as the start that has just begun.
   void note_start(Time until) { turn_.ends_at = until; }
 
+  // Each node serves its own controls oldest first. These keep that order between the nodes, to
+  // within two seconds, since a stricter one would leave the link idle while reports travel.
+  enum class Need : std::uint8_t { kStart, kRoom };
+  void note_wait(Need need, Time since, Time now);
+  bool peer_goes_first(Need need, Time since, Time now) const;
+
   // The share to tell the peers now, if it has changed or they have not heard it for long.
   std::optional<Share> take_report(Share own, Time now);
   bool has_untold_claim() const {
@@ -59,6 +67,12 @@ class ServiceGroupAccount {
   struct Claim {
     Rate streams;
     Time made_at;
+  };
+  struct Wait {
+    Time since = kNever;
+    Time lapses_at = Time::min();
+
+    std::uint32_t seconds(Time now) const;
   };
   struct Turn {
     Rate streams;
@@ -84,6 +98,7 @@ class ServiceGroupAccount {
   Time told_at_;
   Claim claim_;
   Turn turn_;
+  std::array<Wait, 2> oldest_;  // by need
   Time short_until_{};
 };
 

@@ -121,6 +121,21 @@ std::optional<capacity::StartRate> ServiceGroups::fit_start(const Viewer& viewer
   return rate;
 }
 
+// A picture that stands still yields to none, and nor does a control whose server has been asked.
+bool ServiceGroups::peer_goes_first(const Viewer& viewer, Need need, Time now) {
+  const Request& request = *viewer.request;
+  return request.priority != Priority::kFailover && !(viewer.admitted && request.still) &&
+         request.state != Request::State::kAsking &&
+         group_of(viewer).account.peer_goes_first(need, request.turn, now);
+}
+
+void ServiceGroups::note_wait(const Viewer& viewer, Need need, Time now) {
+  const Request& request = *viewer.request;
+  if (request.priority == Priority::kControl) {
+    group_of(viewer).account.note_wait(need, request.turn, now);
+  }
+}
+
 void ServiceGroups::add_start(const Viewer& viewer, capacity::Start start, Time now) {
   if (viewer.box.service_group == nullptr) return;
   Group& group = group_of(viewer);

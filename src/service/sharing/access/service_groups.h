@@ -38,6 +38,10 @@ class ServiceGroups {
   // The start, as far as the group has room for it now. None if it must wait for others to end.
   std::optional<capacity::StartRate> fit_start(const Viewer& viewer, capacity::StartRate rate,
                                                Time now);
+  // Whether an older control at a peer needs the same of the viewer's group.
+  using Need = ServiceGroupAccount::Need;
+  bool peer_goes_first(const Viewer& viewer, Need need, Time now);
+  void note_wait(const Viewer& viewer, Need need, Time now);
   void add_start(const Viewer& viewer, capacity::Start start, Time now);
   // Keeps a start for a viewer who is asking a server, so that no later request takes it meanwhile.
   void promise_start(const Viewer& viewer, capacity::StartRate rate, Time now);

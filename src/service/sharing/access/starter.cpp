@@ -211,13 +211,17 @@ class Starter::Trial {
         {viewer_, route_, plant_.reservations().reservation_for(viewer_, mode, picture),
          Plant::asks_of(viewer_, mode)},
         priority, now_);
-    if (verdict == HubAccount::Verdict::kFull) return Outcome::kGroupFull;
-    if (verdict == HubAccount::Verdict::kNotYet ||
-        (takes_more && !keeps_place && !terms.is_first_in_group)) {
-      return Outcome::kGroupBusy;
+    using enum ServiceGroups::Need;
+    const bool is_first = terms.is_first_in_group && !groups.peer_goes_first(viewer_, kRoom, now_);
+    if (verdict != HubAccount::Verdict::kFits || (takes_more && !keeps_place && !is_first)) {
+      groups.note_wait(viewer_, kRoom, now_);
+      return verdict == HubAccount::Verdict::kFull ? Outcome::kGroupFull : Outcome::kGroupBusy;
     }
-    const bool has_turn = terms.may_start_in_group || (keeps_place && viewer_.restores_film());
+    const bool has_turn =
+        (terms.may_start_in_group && !groups.peer_goes_first(viewer_, kStart, now_)) ||
+        (keeps_place && viewer_.restores_film());
     if (start && !(has_turn && groups.fit_start(viewer_, *start, now_))) {
+      groups.note_wait(viewer_, kStart, now_);
       return Outcome::kNoStartInGroup;
     }
     return std::nullopt;

@@ -29,7 +29,7 @@ AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects&
       keeper_(limits_, price_, servers_, feeds_),
       regrouper_(plant_, servers_, feeds_, keeper_, price_, memory_, work_),
       starter_(plant_, servers_, feeds_, keeper_, price_, regrouper_, work_),
-      requests_(limits_, plant_, starter_, servers_, work_),
+      requests_(limits_, plant_, starter_, servers_, feeds_, work_),
       guests_(requests_),
       agenda_(limits_),
       displacer_(plant_, feeds_, starter_, requests_, agenda_) {}

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/core/trouble.h"
+#include "base/core/units.h"
+
+namespace kvod::transport {
+
+// Finds out how much an access node's link brings in. It is taken to be as wide in as out, until
+// what arrives shows otherwise: see journal/bug-node-keeps-no-account-of-its-intake.md.
+//
+// It is wider if more than the budget arrives whole. It is narrower if film from most servers
+// begins to be lost just as more arrives than ever arrived whole. A link that is merely lossy loses
+// as much at any load.
+class IntakeMeter {
+ public:
+  // Since the node started.
+  struct Use {
+    ByteCount arrived;
+    std::uint64_t packets = 0;
+    std::uint64_t lost = 0;  // from the midst of blocks, so not by a server that is slow or dead
+  };
+
+  explicit IntakeMeter(Rate budget) : budget_(budget) {}
+
+  void set_budget(Rate streams) { budget_ = streams; }
+  // Every 50 ms or so. `shared`: the losses are not those of one server among others.
+  void advance(Time now, const Use& use, bool shared);
+  // What waited in the node's sockets meanwhile will seem to arrive all at once.
+  void note_hold_up(Time now) { held_up_at_ = now; }
+
+  // A burst has lately lost film.
+  bool was_overrun(Time now) const;
+  // What the servers may send beside feeds of so many streams.
+  Rate spare_beside(Rate feeds, Time now) const;
+  // What feeds may take, for a newcomer to be let in. A link that is not narrow needs no limit,
+  // since the node books a stream out for every one that its viewers need in.
+  Rate for_feeds(Time now) const;
+  Troubles troubles() const;
+
+ private:
+  struct Reading {
+    Time at;
+    Use use;
+  };
+  struct Spell {
+    Rate arriving;
+    bool loses = false;
+  };
+  struct Finding {
+    Rate streams;
+    Time confirmed_at;
+  };
+
+  Spell last(Duration length) const;
+  void weigh_bursts(Time now);
+  bool is_saturated() const;
+  void weigh_load(Time now, bool shared);
+  Rate capacity(Time now) const;
+
+  Rate budget_;
+  std::deque<Reading> readings_;
+  Rate best_burst_;  // these two arrived whole
+  Rate best_load_;
+  Time overrun_at_ = Time::min();
+  Time held_up_at_ = Time::min();
+  std::optional<Finding> narrow_;
+};
+
+}  // namespace kvod::transport
