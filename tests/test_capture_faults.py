@@ -15,7 +15,7 @@ from feeds import (CLOSED_GROUPS, figures, frames_stored, free_group, listed, ma
                    order)
 from harness import wait_until
 from machines import MEMBERS, Machines
-from viewing import FPS, TITLE, decode_numbers
+from viewing import FPS, TITLE, Watcher, decode_numbers
 from walled import Walled
 
 SECONDS = 6
@@ -291,6 +291,33 @@ def test_keep_outlasts_a_restore_that_no_recorder_saw(cluster, film):
     cluster.kvod("restore", cluster.folder / "before-it-was-a-film")
     cluster.switch_on(*RECORDERS)
     wait_until(lambda: not orders(cluster) and not listed(cluster))
+
+
+@pytest.mark.parametrize("backup", ["while-it-waited", "while-it-ran"])
+def test_keep_outlasts_a_restore_after_the_live_editions_purge(cluster, film, backup):
+    record(cluster, film, "--keep", 7)
+    cluster.kvod("backup", cluster.folder / "while-it-ran")
+    cluster.kvod("capture", "stop", TITLE)
+    wait_until(lambda: orders(cluster)[TITLE]["state"] == "recorded")
+    cluster.kvod("titles", "purge", "--force", orders(cluster)[TITLE]["id"])
+    cluster.switch_off(*RECORDERS)
+    cluster.empty_the_store()
+    cluster.kvod("restore", cluster.folder / backup)
+    cluster.switch_on(*RECORDERS)
+    wait_until(lambda: orders(cluster)[TITLE]["state"] == "recorded")
+    assert orders(cluster)[TITLE]["keep_days"] == 7
+
+
+def test_keep_lets_a_viewer_finish(cluster, film, tmp_path):
+    record(cluster, film, "--keep", 0)
+    viewer = Watcher(cluster, 10, tmp_path / "seen.ts", "--start", 0)
+    viewer.press("pause", "paused")
+    cluster.kvod("capture", "stop", TITLE)
+    # The ordinary edition has no viewer, and goes first.
+    wait_until(lambda: [title["retired"] for title in cluster.json("titles")["titles"]] == [True])
+    viewer.press("play", "playing")
+    assert viewer.await_notice("closed")["text"] == "The end"
+    wait_until(lambda: not orders(cluster) and not cluster.json("titles")["titles"])
 
 
 def test_commands_go_by_the_present_name_and_all_count_when_given_at_once(cluster, film):

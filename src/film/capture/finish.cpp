@@ -141,8 +141,43 @@ Title make_asset(const Title& live, Replay& replay, const std::filesystem::path&
 
 // Whether the film's current edition is this one, on view or not.
 bool is_current(store::Catalog& catalog, const Order& order, std::uint64_t edition) {
-  return catalog.find(TitleId{edition}) &&
-         catalog.amend(FilmKey{order.id()}, [](store::Film&) {}).current.value == TitleId{edition};
+  const std::optional<store::Film> film = catalog.find_film(FilmKey{order.id()});
+  return film && film->editions.contains(TitleId{edition}) &&
+         film->current.value == TitleId{edition};
+}
+
+// A restore may have taken the edition's id, and an extension, from the order. Only a recording has
+// no master.
+void note_finished(const Order& order, const store::Film& film, const Site& site) {
+  Order finished = order;
+  finished.set_finished_ms(ms_of(site.date()));
+  for (const auto& [id, edition] : film.editions) {
+    if (edition.master != 0 || raw(id) == order.id()) continue;
+    finished.add_final_ids(raw(id));
+    const Date end = after(date_of_ms(order.from_ms()),
+                           std::min(edition.timeline.length(), ingest::kLongestFilm));
+    finished.set_until_ms(std::max(order.until_ms(), ms_of(end)));
+  }
+  Orders(site.cluster.store).amend(order.id(), std::bind_front(merge, finished));
+}
+
+// Viewers finish a title whose time is up, as one that the operator retires. Returns whether the
+// edition has gone.
+bool withdraw(TitleId id, const Order& order, const Site& site) {
+  store::Catalog catalog(site.cluster.store);
+  const std::optional<Title> edition = catalog.find(id);
+  if (!edition) return true;
+  if (!edition->retired) {
+    // Its viewers are counted at the next try, when the access nodes have heard of this.
+    catalog.amend(FilmKey{order.id()}, [id](store::Film& film) {
+      if (film.current.value == id) film.retired.set(true);
+    });
+    return false;
+  }
+  const bool may_have_viewers = site.date() < Date(edition->retired_at) + auth::Grant::kLasts;
+  if (may_have_viewers && site.is_still_needed(*edition)) return false;
+  catalog.purge(*edition);
+  return true;
 }
 
 }  // namespace
@@ -188,7 +223,7 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
   if (!claim.is_ours()) return;
   store::Catalog catalog(site.cluster.store);
   Orders orders(site.cluster.store, stop);
-  if (!list_live_edition(order, site)) return orders.erase(order.id());
+  if (!list_live_edition(order, site)) return close_unlisted(order, site);
   if (!orders.has(order.id())) return;  // the store awaits its restore
   // Otherwise it has been done already, or the operator has ingested a master over it.
   if (is_current(catalog, order, order.id())) {
@@ -219,16 +254,14 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
     };
     ingest::publish({{whole.id, asset.path()}}, order.film_id(), {}, list, catalog, site.cluster);
   }
-  Order finished = order;
-  finished.set_finished_ms(ms_of(site.date()));
-  // A restore may have taken the edition's id from the order. Only a recording has no master.
-  if (catalog.find(TitleId{order.id()})) {
-    const store::Film film = catalog.amend(FilmKey{order.id()}, [](store::Film&) {});
-    for (const auto& [id, edition] : film.editions) {
-      if (edition.master == 0 && raw(id) != order.id()) finished.add_final_ids(raw(id));
-    }
+  note_finished(order, catalog.find_film(FilmKey{order.id()}).value_or(store::Film{}), site);
+}
+
+void close_unlisted(const Order& order, const Site& site) {
+  if (const auto film = store::Catalog(site.cluster.store).find_film(FilmKey{order.id()})) {
+    return note_finished(order, *film, site);
   }
-  orders.amend(order.id(), std::bind_front(merge, finished));
+  Orders(site.cluster.store).erase(order.id());
 }
 
 void expire(const Order& order, const Site& site) {
@@ -237,9 +270,7 @@ void expire(const Order& order, const Site& site) {
   const Date until = date_of_ms(order.until_ms());
   if (!order.has_finished_ms()) {
     // A missed recording stays for a day, for the operator to see.
-    if (!order.has_format() && now > after(until, kDay)) {
-      Orders(site.cluster.store).erase(order.id());
-    }
+    if (!order.has_format() && now > after(until, kDay)) close_unlisted(order, site);
     return;
   }
   const bool is_due = order.has_keep_days() && now >= after(until, order.keep_days() * kDay);
@@ -247,15 +278,13 @@ void expire(const Order& order, const Site& site) {
   const bool viewers_have_gone = now >= date_of_ms(order.finished_ms()) + auth::Grant::kLasts;
   if (!is_due && !viewers_have_gone) return;
 
-  store::Catalog catalog(site.cluster.store);
-  std::vector<std::uint64_t> editions{order.id()};
-  if (is_due) editions.insert(editions.end(), order.final_ids().begin(), order.final_ids().end());
-  for (const std::uint64_t id : editions) {
-    if (is_current(catalog, order, id)) {
-      if (!is_due) continue;  // the operator has put the live edition back on view
-      catalog.amend(FilmKey{order.id()}, [](store::Film& film) { film.retired.set(true); });
-    }
-    if (const std::optional<Title> edition = catalog.find(TitleId{id})) catalog.purge(*edition);
+  if (is_due) {
+    bool has_gone = true;
+    for (const std::uint64_t id : order.final_ids()) has_gone &= withdraw(TitleId{id}, order, site);
+    if (!withdraw(TitleId{order.id()}, order, site) || !has_gone) return;
+  } else if (store::Catalog catalog(site.cluster.store); !is_current(catalog, order, order.id())) {
+    // Otherwise the operator has put the live edition back on view.
+    if (const std::optional<Title> live = catalog.find(TitleId{order.id()})) catalog.purge(*live);
   }
   if (is_due || !order.has_keep_days()) Orders(site.cluster.store).erase(order.id());
 }

@@ -16,8 +16,13 @@ bool list_live_edition(const Order& order, const Site& site);
 // who are watching finish the live one. It does nothing while the other recorder is at it.
 void finish(const Order& order, const Site& site, const std::stop_token& stop);
 
-// Purges the live edition once its viewers must have gone, and the whole title once it has been
-// kept for long enough. The order goes with the last of them.
+// Ends an order whose live edition will not be listed again. If it has an ordinary edition, as one
+// from an old backup may, it is finished. Otherwise it is erased.
+void close_unlisted(const Order& order, const Site& site);
+
+// Purges the live edition once its viewers must have gone, and retires the title once it has been
+// kept for long enough. That is purged when nobody watches it. The order goes with the last of
+// them.
 void expire(const Order& order, const Site& site);
 
 // Writes as much of a live edition as has been stored, as plain MPEG-TS. It calls `open` only once

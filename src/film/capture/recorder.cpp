@@ -98,8 +98,7 @@ void Recorder::read(Orders& stored) {
       }
       stop_at_its_end(stored, *order);
     });
-    Job ended;  // outlives the lock, since a take is slow to end
-    const std::scoped_lock lock(mutex_);
+    std::unique_lock lock(mutex_);
     Job& job = jobs_[id];
     job.why_unfollowed = failure;
     store_name_ = store_name;
@@ -108,8 +107,11 @@ void Recorder::read(Orders& stored) {
       merge(job.order, *order);
       job.order = *order;
     } else if (failure.empty() && unreadable.empty()) {
-      ended = std::move(job);
+      std::shared_ptr<Take> ended = std::move(job.take);
       jobs_.erase(id);
+      lock.unlock();  // since a take is slow to end
+      ended.reset();
+      erase_spools(site_.folder, [id](std::uint64_t each, Duration) { return each == id; });
     }
   }
   std::unique_lock lock(mutex_);
@@ -137,7 +139,7 @@ Directory Recorder::read_servers_if_due(const std::vector<Order>& orders) {
 }
 
 // After a restore, the catalog may list a recording whose order, or whose latest voters, only the
-// servers remember.
+// servers remember. And an order may know nothing of the film that it has become.
 void Recorder::recall_lost_orders(Orders& stored, const std::vector<Order>& known) {
   if (!stored.were_restored()) {
     recall_at_ = {};
@@ -147,10 +149,10 @@ void Recorder::recall_lost_orders(Orders& stored, const std::vector<Order>& know
   const Directory directory = store::Catalog(site_.cluster.store).read();
   Duration rest = kBetweenRecalls;
   for (const auto& [id, title] : directory.titles()) {
-    const auto order = std::ranges::find(known, raw(id), &Order::id);
-    if (!title.timeline.extent.live_since || (order != known.end() && order->has_finished_ms())) {
-      continue;
-    }
+    const auto order = std::ranges::find(known, raw(title.film_key()), &Order::id);
+    if (order != known.end() && order->has_finished_ms()) continue;
+    if (order != known.end() && stored.is_purged(order->id())) close_unlisted(*order, site_);
+    if (!title.timeline.extent.live_since) continue;
     if (const std::optional<Order> noted = recall_order(title, directory, site_.cluster.keys)) {
       stored.add(*noted);
       stored.amend(noted->id(), std::bind_front(merge, *noted));
@@ -164,7 +166,8 @@ void Recorder::recall_lost_orders(Orders& stored, const std::vector<Order>& know
 // Gives the store whatever it has lost of one order. Returns all that is known of the order, or
 // nothing if it is at an end.
 std::optional<Order> Recorder::reconcile(Orders& stored, const std::string& store_name,
-                                         std::optional<Order> read, const std::optional<Job>& job) {
+                                         std::optional<Order> read,
+                                         const std::optional<Job>& job) const {
   if (!job) return read;
   Order own = job->order;
   if (job->take) merge(job->take->order(), own);
@@ -177,8 +180,8 @@ std::optional<Order> Recorder::reconcile(Orders& stored, const std::string& stor
   }
   // A purge erases the chunks, and servers that lack those take no more.
   if (job->take && job->take->figures().is_late() && stored.is_purged(own.id())) {
-    stored.erase(own.id());
-    return std::nullopt;
+    close_unlisted(own, site_);
+    return stored.find(own.id());
   }
   const std::string before = read->SerializeAsString();
   merge(own, *read);

@@ -36,8 +36,8 @@ class Recorder {
   void read(Orders& stored);
   void recall_lost_orders(Orders& stored, const std::vector<Order>& known);
   Directory read_servers_if_due(const std::vector<Order>& orders);
-  static std::optional<Order> reconcile(Orders& stored, const std::string& store_name,
-                                        std::optional<Order> read, const std::optional<Job>& job);
+  std::optional<Order> reconcile(Orders& stored, const std::string& store_name,
+                                 std::optional<Order> read, const std::optional<Job>& job) const;
   void take_up();
   void stop_at_its_end(Orders& stored, Order& order) const;
   void list(std::uint64_t id);

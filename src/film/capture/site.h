@@ -11,7 +11,8 @@ struct Site {
   std::uint32_t ip = 0;
   std::filesystem::path folder;  // for its spools
   ingest::Destination cluster;
-  Directory in_file;  // the nodes of the cluster file
+  Directory in_file;                                  // the nodes of the cluster file
+  std::function<bool(const Title&)> is_still_needed;  // a retired title, as by a viewer. It blocks
   // For any thread. It is empty until the store's members have told the date. A recorder takes up
   // no order until then, since by a wrong clock it would record slates, or erase a title early.
   std::function<std::optional<Date>()> agreed_date;

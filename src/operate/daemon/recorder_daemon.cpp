@@ -7,6 +7,7 @@
 #include "operate/daemon/admin_server.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/trouble_log.h"
+#include "operate/upkeep/purge.h"
 #include "service/store/etcd/agreed_clock.h"
 #include "service/store/etcd/reachability.h"
 
@@ -40,6 +41,7 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
        .folder = node.folder,
        .cluster = {store, keys, cluster.all(cluster::Role::kServer).size()},
        .in_file = cluster.directory(),
+       .is_still_needed = std::bind_front(upkeep::is_still_needed, std::cref(cluster)),
        .agreed_date = [&clock] { return clock.date(io::Loop::now()); }});
 
   const auto troubles = [&] {

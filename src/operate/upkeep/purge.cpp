@@ -98,6 +98,14 @@ std::vector<const Title*> find_retired_by(const Directory& directory,
   throw Error("give the id of one of them: {}", fmt::join(ids, ", "));
 }
 
+bool is_still_needed(const cluster::Cluster& cluster, const Title& title) {
+  const Directory directory = store::Catalog(cluster::store_config(cluster)).read();
+  std::vector<cluster::Node> nodes = access_nodes_in(directory);
+  std::ranges::move(running_unlisted(cluster, directory), std::back_inserter(nodes));
+  const cluster::AdminClient admin(cluster::load_keys(cluster));
+  return !reason_to_keep(title, directory, nodes, admin).empty();
+}
+
 Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& name, bool force) {
   store::Catalog catalog(cluster::store_config(cluster));
   const cluster::AdminClient admin(cluster::load_keys(cluster));

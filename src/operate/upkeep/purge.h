@@ -19,6 +19,9 @@ struct Purge {
 // title has the name, or different films do.
 Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& name, bool force);
 
+// Whether a purge that is not forced would keep this retired title.
+bool is_still_needed(const cluster::Cluster& cluster, const Title& title);
+
 // The latest comes first. Throws Error if no title at all has that name or id, or if the retired
 // ones are of different films.
 std::vector<const Title*> find_retired_by(const Directory& directory,

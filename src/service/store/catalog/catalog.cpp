@@ -333,6 +333,8 @@ std::optional<Title> Catalog::find(TitleId id) {
   return std::nullopt;
 }
 
+std::optional<Film> Catalog::find_film(FilmKey key) { return read_film(*client_, key); }
+
 std::vector<Film> Catalog::find_films(const std::vector<std::string>& names,
                                       std::optional<MasterHash> master) {
   std::set<std::string> prefixes;

@@ -73,6 +73,7 @@ class Catalog {
   // Names are found in any Unicode normal form.
   std::optional<Title> find(std::string_view name);  // never a retired one
   std::optional<Title> find(TitleId id);
+  std::optional<Film> find_film(FilmKey key);
   // The films that have or had one of these names or ids, or may have been made from this master.
   // It follows prepare_to_change().
   std::vector<Film> find_films(const std::vector<std::string>& names,
