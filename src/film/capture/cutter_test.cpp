@@ -99,6 +99,43 @@ TEST_P(AFeed, ThatWasHeardLongBeforeARestartIsNotRecordedAgain) {
   EXPECT_TRUE(ear.cutter.plan(order, kNext, twins).cursor.blank());
 }
 
+TEST_P(AFeed, ThatOverfillsItsBacklogLosesOneRunOfPictures) {
+  const Ear ear(grainy_feed(GetParam()));
+  Backlog backlog(60'000);
+  PictureReel reel;
+  for (const FeedPacket& packet : ear.unheard()) {
+    if (!packet.sound_track) backlog.push(packet);
+    while (packet.arrival > to_date(kBegins + 4) && !backlog.empty()) reel.add(backlog.pop());
+  }
+  std::vector<int> kept;
+  for (const Picture& picture : reel.first(kPictures)) kept.push_back(number_on(*picture.frame));
+  ASSERT_TRUE(std::ranges::is_sorted(kept));
+  const auto after_the_gap = std::ranges::upper_bound(kept, 90);
+  EXPECT_EQ(std::vector(kept.begin(), kept.begin() + 12), numbers(0, 12));
+  EXPECT_EQ(std::vector(after_the_gap, kept.end()),
+            numbers(GetParam() == 12 ? 108 : 120, kPictures));
+}
+
+TEST_P(AFeed, ThatWasAwaySaysHowLongItHasNothingFor) {
+  Feed feed = steady_feed(GetParam());
+  feed.erase(feed.begin() + 60, feed.begin() + 160);
+  Ear ear(feed);
+  ear.hear_until(to_date(kBegins + kLength));
+  Order order;
+  order.add_feeds();
+  order.set_until_ms(ms_of(to_date(kBegins + kLength)));
+  *order.mutable_format() = ear.cutter.survey(to_date(kBegins), kStreamKbps).value();
+  Cursor cursor = first_cursor(order);
+  BlockIndex promised = 0;
+  for (BlockIndex block = 0; block < timeline_of(order).blocks(); ++block) {
+    const Layout layout = ear.cutter.plan(order, block, cursor);
+    cursor = layout.cursor;
+    promised = std::max(promised, layout.blank_until);
+    EXPECT_TRUE(cursor.blank() || block >= promised) << block;
+  }
+  EXPECT_GE(promised, 11);
+}
+
 TEST_P(AFeed, ThatIsStretchedRepeatsOnePictureAndItsSoundHasNoBreak) {
   const Feed feed = steady_feed(GetParam());
   const Recording recording =

@@ -31,6 +31,7 @@ recording::Bid bid_for(const Layout& layout, std::uint32_t recorder, bool joined
   bid.set_pictures(std::ranges::count_if(layout.frames, has_a_picture));
   bid.set_whole(heard_of(layout.cursor) == Heard::kAll);
   bid.set_joined_late(joined_late && !bid.whole());
+  bid.set_blank_until(layout.blank_until);
   return bid;
 }
 

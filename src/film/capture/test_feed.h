@@ -283,6 +283,7 @@ class Ear {
     cutter.add(std::move(heard), order);
   }
 
+  const std::deque<FeedPacket>& unheard() const { return packets_; }
   std::ptrdiff_t unheard(AVCodecID codec) const {
     return std::ranges::count(packets_, codec, &FeedPacket::codec);
   }

@@ -16,7 +16,7 @@ enum class BidOutcome : std::uint8_t { kUnheard, kOutbid, kBest };
 class Bids {
  public:
   // Returns whether another recorder that is still at work has more of that block, or may
-  // have: one that is at an earlier block has yet to say.
+  // have: one that is at an earlier block has yet to say, unless it has said that it has none.
   bool is_outbid(const Bid& bid, int block, Time now) {
     latest_[bid.recorder()] = {bid, block, now};
     std::erase_if(latest_,
@@ -24,7 +24,7 @@ class Bids {
     return !bid.whole() && std::ranges::any_of(latest_, [&](const auto& each) {
       const Placed& rival = each.second;
       if (!bid.joined_late() && now - rival.at > kLasts) return false;
-      if (rival.block != block) return rival.block < block;
+      if (rival.block != block) return rival.block < block && rival.bid.blank_until() <= block;
       // A latecomer's pictures may belong to a later block.
       if (bid.joined_late() != rival.bid.joined_late() && bid.pictures() > 0 &&
           rival.bid.pictures() > 0) {

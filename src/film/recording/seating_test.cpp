@@ -90,6 +90,17 @@ TEST(LostBlock, IsSureOnlyIfEveryVoterStillHasTheLogThatWouldHoldIt) {
   }
 }
 
+TEST(Bids, NobodyWaitsForARecorderThatHasSaidThatItHasNothing) {
+  Bid writer;
+  Bid standby;
+  standby.set_recorder(1);
+  standby.set_blank_until(300);
+  Bids bids;
+  bids.is_outbid(standby, 10, Time());
+  EXPECT_FALSE(bids.is_outbid(writer, 299, Time()));
+  EXPECT_TRUE(bids.is_outbid(writer, 300, Time()));
+}
+
 TEST(Bids, OfTwoThatEachLackSomePicturesTheFullerGoesFirstUntilItFallsSilent) {
   Bid emptier;
   emptier.set_pictures(2);

@@ -204,8 +204,10 @@ Cutter::Block Cutter::cut(const Order& order, BlockIndex block, const Layout& la
         way == Way::kKeep ? recipe
                           : encoding(recipe, order.stream_kbps(), way == Way::kEncode ? 1 : 0.6);
     try {
-      std::vector<ts::Frame> frames =
-          way == Way::kKeep ? keep_pictures(shown, tried) : encode_pictures(shown, tried);
+      const bool is_usual_slate = way == Way::kEncode && layout.cursor.blank();
+      if (is_usual_slate && slate_.empty()) slate_ = encode_pictures(shown, tried);
+      const auto make = way == Way::kKeep ? keep_pictures : encode_pictures;
+      std::vector<ts::Frame> frames = is_usual_slate ? slate_ : make(shown, tried);
       Block made = pack(order, block, tried, std::move(frames), sounds.get());
       made.cursor = layout.cursor;
       made.kept = way == Way::kKeep;

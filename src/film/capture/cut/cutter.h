@@ -3,6 +3,7 @@
 #include "film/capture/cut/picture_reel.h"
 #include "film/capture/cut/sound_reel.h"
 #include "film/capture/order.pb.h"
+#include "film/media/ts/frame.h"
 
 namespace kvod::capture {
 
@@ -53,6 +54,7 @@ class Cutter {
   Backlog unrouted_;              // sound
   std::deque<SoundReel> sounds_;  // one for each track
   std::optional<Unrecorded> unrecorded_;
+  std::vector<media::ts::Frame> slate_;  // encoded once, since the feed piles up behind a long gap
 };
 
 }  // namespace kvod::capture

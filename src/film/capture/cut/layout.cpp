@@ -24,6 +24,17 @@ Ticks stretch(Cursor& cursor, Ticks step) {
   return left - in_whole_frames(left);
 }
 
+// A picture that has no place in `block` gets one by its clock, or else by its arrival.
+BlockIndex earliest_block(const Timeline& timeline, BlockIndex block, const Cursor& cursor,
+                          const Stamp& picture) {
+  const Ticks start = static_cast<Ticks>(cursor.offset()) + to_ticks(timeline.start_of(block));
+  const Seconds by_clock = seconds_of(ticks_between(start, picture.pts));
+  const Seconds by_arrival =
+      to_seconds(picture.arrival - air_date(timeline, timeline.first_frame(block)));
+  const Seconds wait = (by_clock > 0 ? std::min(by_clock, by_arrival) : by_arrival) - kMostJitter;
+  return block + static_cast<BlockIndex>(std::max(wait, 0.0) / timeline.block_length());
+}
+
 }  // namespace
 
 Date air_date(const Timeline& timeline, FrameIndex frame) {
@@ -90,6 +101,9 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
     frame.picture = next++;
     cursor.set_blank(false);
     cursor.set_last_pts(picture.pts);
+  }
+  if (cursor.blank() && next < pictures.size()) {
+    layout.blank_until = earliest_block(timeline, block, cursor, pictures[next]);
   }
   cursor.set_late_blocks(is_late ? cursor.late_blocks() + 1 : 0);
   if (cursor.to_stretch() == 0 && cursor.late_blocks() * timeline.block_length() > kStaysLate) {

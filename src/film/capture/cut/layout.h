@@ -30,6 +30,7 @@ struct Layout {
   Cursor cursor;                    // where it leaves off
   bool ran_dry = false;             // so pictures that have yet to come would change it
   std::optional<int> silent_track;  // the first that lacks the sound of one of the pictures
+  BlockIndex blank_until = 0;       // if it is blank, so are all the blocks before this one
 };
 
 // The one rule for loss, dropouts, restarts, jumps and wraps of the clock. A picture goes where its

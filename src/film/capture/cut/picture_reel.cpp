@@ -89,7 +89,7 @@ PictureReel::Sent* PictureReel::find_sent(std::int64_t number) {
 bool PictureReel::decode_one() {
   if (waiting_.empty()) return false;
   FeedPacket packet = waiting_.pop();
-  if (!packet.coded || packet.codec != codec_) flush();
+  if (!packet.coded || packet.codec != codec_ || packet.begins_afresh) flush();
   if (!packet.coded) return true;
   if (!decoder_) resume_with(packet);
   const bool provisional = packet.provisional;

@@ -37,7 +37,7 @@ struct FeedPacket {
   // It was given up at a break in the feed. If it was not whole, and the rest comes, it comes
   // again.
   bool provisional = false;
-  bool begins_afresh = false;  // a reader's first picture, which follows from no earlier reader's
+  bool begins_afresh = false;  // a picture that follows from none that is before it here
 };
 
 // Moves as much as fits from the front of `unread`, as a reader's source must.
