@@ -246,8 +246,12 @@ def test_a_spare_recorder_takes_an_order_and_status_fails_if_there_is_none(tmp_p
         cluster.kvod("capture", f"udp://{free_group(cluster)}", "--name", TITLE,
                      "--from", "2099-01-01T20:00+02:00")
         assert orders(cluster)[TITLE]["from"] == "2099-01-01T18:00:00Z"
+        cluster.file.write_text(re.sub(r"\[\[recorder\]\]\n(?:\w.*\n)*id = 0\n", "",
+                                       cluster.file.read_text()))
+        await_trouble(cluster, "counts on recorder:0, which is not in the cluster file")
         cluster.switch_off("recorder:0")
         wait_until(lambda: "recorder:2" in json.dumps(orders(cluster)[TITLE]["feeds"]))
+        wait_until(lambda: cluster.json("status", expect=None)["healthy"])
         cluster.switch_off("recorder:1")
         await_trouble(cluster, "lacks recorder:1, which is away")
 

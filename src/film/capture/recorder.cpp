@@ -291,6 +291,11 @@ Recorder::Status Recorder::status() const {
       status.takes[name] = job.take->figures();
       std::ranges::move(job.take->troubles(), std::back_inserter(status.troubles));
     }
+    for (const Order::Feed& feed : job.order.feeds()) {
+      const bool would_be_missed =
+          !lacking_recorders(job.order, {feed.recorder()}, site_.date()).empty();
+      if (would_be_missed) status.counted_on.insert(feed.recorder());
+    }
     if (stage_of(job.order, site_.date()) == Stage::kMissed) {
       add("feed_missing",
           fmt::format("the feed of \"{}\" never came; `kvod capture stop` clears this", name));

@@ -13,6 +13,7 @@ class Recorder {
   struct Status {
     bool has_read_orders = false;
     std::map<std::string, Take::Figures> takes;  // by the title's name
+    std::set<std::uint32_t> counted_on;          // the recorders of orders that have yet to end
     Troubles troubles;
   };
 

@@ -135,6 +135,15 @@ TEST_F(Decisions, UnprotectAnswersThePackageOfAFilmOfTheFourthRelease) {
   EXPECT_FALSE(ingest({"a", 1, dune(2, "Encryption")}).film.protection.value);
 }
 
+TEST_F(Decisions, TheFourthReleasesClearIsNotedThoughALaterRevisionWasDescribed) {
+  const FilmKey key =
+      ingest({"a", 1, dune(1, "Encryption")}, {.protect = Protect::kClear}).film.key;
+  describe(key, dune(2, "Encryption"));
+  store_as_fourth_release(key);
+  ingest({"a", 1, dune(1, "Encryption")});
+  EXPECT_FALSE(ingest({"a", 1, dune(3, "Encryption")}).film.protection.value);
+}
+
 TEST_F(Decisions, TheSameKeysMayBeOfferedOtherwiseButNotChanged) {
   Film film = ingest({"a", 1}, {.protect = Protect::kWithAnyKeys}).film;
   ProtectionOrder order{Protect::kWithTheseKeys, film.protection.value.value()};

@@ -73,7 +73,8 @@ void answer_calls_for_protection(const GuideEntry& guide, const ProtectionOrder&
   const Demand demand = demand_of(guide);
   const bool is_outdated = occasion == Occasion::kKnownMaster && guide.is_outdated_for(film);
   bool package_calls = false;
-  if (!is_outdated && demand > answered.demand.value_or(Demand::kNone)) {
+  if (demand > answered.demand.value_or(Demand::kNone) &&
+      (!is_outdated || was_answered_in_fourth_release(*guide.sidecar(), film))) {
     package_calls = !was_answered_in_fourth_release(*guide.sidecar(), film);
     answered.demand = demand;
   } else if (!answered.demand && !is_outdated && occasion != Occasion::kDescription &&

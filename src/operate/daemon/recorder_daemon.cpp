@@ -60,6 +60,7 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
             {"uptime_s", to_seconds(now - started)},
             {"cpu_s", 1.0 * std::clock() / CLOCKS_PER_SEC},
             {"peak_memory_bytes", used.ru_maxrss * 1024},
+            {"recorders_counted_on", own.counted_on},
             {"recordings", describe_recordings(own)}};
   };
 

@@ -133,6 +133,22 @@ Json gather_sessions(const cluster::Cluster& cluster, const std::string& path,
   return {{"sessions", one_for_each_box(std::move(sessions))}, {"unanswered", unanswered}};
 }
 
+// Recorders take some seconds to miss one that has stopped, and it is not asked if it has left the
+// cluster file.
+void require_listed_recorders(const cluster::Cluster& cluster, const Json& nodes) {
+  for (const Json& node : nodes) {
+    for (const std::uint32_t id :
+         node.value("recorders_counted_on", std::vector<std::uint32_t>())) {
+      const cluster::NodeName name{Role::kRecorder, id};
+      if (std::ranges::count(cluster.nodes, name, &Node::name) > 0) continue;
+      throw Error(
+          "an order counts on {}, which is not in the cluster file: once that has stopped, a free "
+          "recorder takes its place",
+          name.to_string());
+    }
+  }
+}
+
 }  // namespace
 
 std::size_t count_viewers(std::vector<Json>& nodes) {
@@ -238,6 +254,7 @@ Json survey_with_titles(const cluster::Cluster& cluster) {
   Json found = survey(cluster);
   if (!found["healthy"]) return found;
   try {
+    require_listed_recorders(cluster, found["nodes"]);
     const Directory directory = store::Catalog(cluster::store_config(cluster)).read();
     for (const Title& title : directory.on_offer()) {
       // A recording is listed before its servers report it.
