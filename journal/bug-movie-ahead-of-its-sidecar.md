@@ -5,7 +5,7 @@ The manual of 4.0.0 admitted it, and a model showed it on real processes: one de
 **Cause.** Ingest looked for other films' windows only within the command.
 
 **Fix.** It looks in the catalog too. `--no-sidecar` is the operator's word that none will come.
-At first only a window from a delivered sidecar counted, so a library whose windows were all set by `titles describe` had no guard. Now any does.
+At first only a window from a delivered sidecar counted, so a library whose windows were all set by `titles describe` had no guard. Then any did, and one takedown by an ended window stopped every later ingest into a free library. Now one that was set by hand counts until it has ended.
 A rule by what most films have was rejected: a library of free films with a few licensed ones would have had no guard.
 
 **Cost.** A command that has a film with no sidecar reads every film's record, once. Mixed libraries need the option.

@@ -170,7 +170,6 @@ def test_each_kind_of_player_goes_on_after_its_licence_its_gateway_and_the_clust
     for _ in range(2):  # a player that hangs up to start over has not closed its viewing
         with CableBox(urls[1]) as box:
             assert box.ask("PLAY") == 200
-    cluster.kvod("titles", "retire", "rented")  # or later films would wait for their sidecars
 
 
 def test_a_page_learns_of_other_screens_while_the_billing_key_is_being_changed(cluster):

@@ -294,10 +294,12 @@ def test_a_movie_with_no_sidecar_waits_where_others_have_windows(cluster, tmp_pa
 
 def test_a_window_that_was_set_by_hand_makes_movies_wait_too(cluster, tmp_path):
     cluster.kvod("ingest", make_small_film(tmp_path / "by hand.mp4", 1))
-    (tmp_path / "terms.toml").write_text(f"licence_closes = {CLOSED}")
-    cluster.kvod("titles", "describe", "by hand", tmp_path / "terms.toml")
-    early = make_small_film(tmp_path / "too early.mp4", 1)
-    assert "wait for its sidecar" in cluster.kvod("ingest", early, expect=1).stderr
+    for year, waits in (2001, False), (2099, True):
+        (tmp_path / "terms.toml").write_text(f"licence_closes = {year}-01-01")
+        cluster.kvod("titles", "describe", "by hand", tmp_path / "terms.toml")
+        early = make_small_film(tmp_path / f"early {year}.mp4", 1)
+        done = cluster.kvod("ingest", early, expect=int(waits))
+        assert ("wait for its sidecar" in done.stderr) == waits
 
 
 def test_a_master_that_is_changed_under_its_old_size_and_date_is_another(cluster, tmp_path):

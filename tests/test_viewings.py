@@ -479,7 +479,6 @@ def test_an_rtsp_viewer_finishes_an_ended_film_at_a_gateway_that_has_no_pass(clu
     for address, answer in (again, 200), (newcomer, 403):
         with CableBox(address) as box:
             assert box.ask("PLAY", Range="npt=5-") == answer
-    cluster.kvod("titles", "retire", "ending")  # or later films would wait for their sidecars
 
 
 def test_a_teardown_after_the_end_ends_the_viewing(cluster, tmp_path):

@@ -291,9 +291,15 @@ std::string zone_of_licences(const Destination& cluster) {
 bool has_licensed_films(const Destination& cluster) {
   store::Catalog catalog(cluster.store);
   catalog.prepare_to_change();
-  return catalog.has_film([](const store::Film& film) {
-    return film.is_on_view() &&
-           (film.delivered.value.window != 0 || film.window.value != LicenceWindow{});
+  return catalog.has_film([now = store::date_now()](const store::Film& film) {
+    if (!film.is_on_view()) return false;
+    const store::Delivered& last = film.delivered.value;
+    const LicenceWindow& window = film.window.value;
+    // An operator also takes down a free film by ending its window. Releases up to 3.0.0 did not
+    // note where a window came from.
+    const bool is_ended_by_hand =
+        last.record == store::Delivered::Record::kWhole && window.closes && *window.closes <= now;
+    return last.window != 0 || (window != LicenceWindow{} && !is_ended_by_hand);
   });
 }
 

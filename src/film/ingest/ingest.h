@@ -18,7 +18,7 @@ struct Destination {
 // machine to ask gives it.
 std::string zone_of_licences(const Destination& cluster);
 
-// Whether a film that is not retired has a licence window, or came with one.
+// Whether a film that is not retired came with a licence window, or has one that has yet to end.
 bool has_licensed_films(const Destination& cluster);
 
 struct Request {
