@@ -30,6 +30,9 @@ Both were found by reading, and shown by unit tests.
 
 A box that is punctual until it is held up at the very end of a stall still names its gap late. Any length of stall has such an end, so only a box that never stalls could avoid that.
 
+The margin at first also shortened the hold of a scan after Play. A model, as a tester, found that a box which had been stopped for half a second then showed two more pictures, and began 15 s before the last.
+The hold is whole again (`PlayoutTest.AHeldScan*`), so it has only its fixed margin of 0.5 s.
+
 ## Tests
 
 `PlayoutTest.AScanLeavesOutAPictureThatIsOverASecondLate`, which replaces a test that asked for the late picture, `PlayoutTest.ARewindsLastPicture*` and `PlayoutTest.*TimersAllRunLate*`.

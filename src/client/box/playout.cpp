@@ -178,7 +178,7 @@ void Playout::showing(Time now, FrameIndex frame) {
   }
 }
 
-void Playout::hold() { held_until_ = last_picture_at_ + kScanSilence - margin_.at(scanned_at_); }
+void Playout::hold() { held_until_ = last_picture_at_ + kScanSilence; }
 
 void Playout::advance(Time now) {
   if (const Time due = deadline(); now > due) {

@@ -157,6 +157,16 @@ TEST_F(PlayoutTest, AScanWhoseTimersAllRunLateStillNamesItsGapWithinTwoSeconds) 
   EXPECT_LE(now, Time(2s));
 }
 
+TEST_F(PlayoutTest, AHeldScanShowsNothingMoreThoughItsBoxHasRunLate) {
+  hold(wire::Track::kScan, {0, 4, 8, 12, 16, 20, 24, 28});
+  playout.begin(now, {1, CommandKind::kScan, 0, 8});
+  playout.advance(now = playout.deadline() + 500ms);
+  playout.hold();
+  const auto shown = log;
+  run_until(1700ms);
+  EXPECT_EQ(log, shown);
+}
+
 TEST_F(PlayoutTest, ARewindEndsOnTheFirstFrame) {
   hold(wire::Track::kScan, {6, 2, 0});
   playout.begin(now, {1, CommandKind::kScan, 72, -8});
