@@ -65,6 +65,17 @@ TEST_P(AFeed, ThatDropsOutLeavesAGapOfTheTrueLength) {
   EXPECT_LT(worst_of_sound(recording, 125, kPictures - 5), kInaudible);
 }
 
+TEST_P(AFeed, ThatDropsOutAnywhereShowsNoEarlierPictureAfterItsSlates) {
+  const Feed whole = in_packets(grainy_feed(GetParam()));
+  for (const int cut : {0, 4, 9, 34}) {
+    Feed feed = whole;
+    feed.erase(find_picture(feed, 60) + cut, find_picture(feed, 150) + cut * 7 % 16);
+    const std::vector<int> pictures = record({feed}, kLength).pictures;
+    const auto after_the_slates = std::find(pictures.rbegin() + 12, pictures.rend(), kSlate).base();
+    EXPECT_GE(*after_the_slates, 140) << cut;
+  }
+}
+
 TEST_P(AFeed, WhoseClockJumpsGoesOnInStep) {
   for (const Seconds jump : {3600.0, 5.0, -2.0, -3600.0}) {
     SCOPED_TRACE(jump);

@@ -16,6 +16,15 @@ bool is_repeated_by(const AVPacket& part, const AVPacket& whole) {
   return part.pts == whole.pts && std::equal(part.data, part.data + common, whole.data);
 }
 
+// Whether a break between the two was a dropout, and not a delay.
+bool is_cut_off_from(const FeedPacket& last, const FeedPacket& next) {
+  constexpr Seconds kMostReordering = 1;
+  if (last.coded->pts == AV_NOPTS_VALUE || next.coded->pts == AV_NOPTS_VALUE) {
+    return next.loss == Loss::kBefore;
+  }
+  return std::abs(seconds_of(ticks_between(last.coded->pts, next.coded->pts))) > kMostReordering;
+}
+
 }  // namespace
 
 const std::deque<Picture>& PictureReel::first(std::size_t count) {
@@ -103,6 +112,8 @@ bool PictureReel::decode_one() {
 // are shown before those, and the first may be the whole of one that was cut short.
 void PictureReel::resume_with(const FeedPacket& packet) {
   if (std::exchange(codec_, packet.codec) != packet.codec || packet.begins_afresh) sent_.clear();
+  // A decoder would make the pictures up to the next key frame out of those before the dropout.
+  if (!sent_.empty() && is_cut_off_from(sent_.back().packet, packet)) sent_.clear();
   const auto repeated = std::ranges::find_if(sent_, [&](const Sent& sent) {
     return sent.packet.provisional && is_repeated_by(*sent.packet.coded, *packet.coded);
   });
