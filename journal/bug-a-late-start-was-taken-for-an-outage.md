@@ -9,3 +9,4 @@
 **Test.** `HlsViewing.APlayerWithCmcdThatStartsLongAfterItsManifestIsAttended`.
 
 **Still open.** The same tester restarted the gateway under a paused Shaka Player, and then sought. That request has an empty buffer at a new place, as has that of a player which ran dry and goes on by itself.
+To take it for a key would let that one undo another screen's place, so no cure was built (`HlsViewing.ExpectedToFail*`).

@@ -45,3 +45,12 @@ So a long run of lost blocks in a live edition still makes a player wait. The te
 A recording is stored in order, so any later block shows that the missing ones are due. After a second failed start, the box now goes up to 30 s ahead to see if there is one, and comes back.
 Only a start that began after that proof gives slates, or recorders that caught up during it would cost film. `HlsGaps.ARunOfLostBlocksInARecording*` is the test.
 It costs a start every 2 s while a recording is late, and up to 2 s more of waiting once it has caught up.
+
+## A prompter first slate loses film
+
+I gave blocks up at the first failed start, and not the second. That passed `HlsGaps.ExpectedToFail*` and every other test of the gateway, also with all servers stopped at a jump.
+But when the nodes stood still for 3 s just after granting a jump, three whole segments became slates (`HlsGaps.NodesThatStandStill*`). A box can name a gap and then show the film. A slate cannot be taken back, so the wait stays.
+
+## A mended film stayed refused
+
+A tester's lead, from reading: each request kept the ended viewing alive, so a player that went on trying got 503 after the film was mended. That viewing now makes way for a new one (`HlsViewing.AFilmThatNoServerCanMend*`, which failed before).

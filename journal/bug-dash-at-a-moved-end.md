@@ -14,3 +14,8 @@
 
 dash.js leaves requests open when it seeks, and the box played through them first, for up to 5 s. This was a known issue. The box now jumps through them, which costs a start for each 2 s (`HlsViewing.ASeekDoesNotWait*`).
 Serving the seek first was not tried: between two requests at the new place, the old ones would pull the box back.
+
+## Parked requests beyond the end
+
+A model, as tester, paused the store across a programme's end. Requests for segments beyond it were parked, and got 404 once the end was recorded. The page showed an error, and Shaka Player never ended.
+The page now waits for the next manifest after such a 404 (`test_the_page_ends_a_programme_that_was_over_*`). No cure was tried for Shaka Player.

@@ -283,6 +283,30 @@ def test_new_viewers_get_the_new_systems_of_the_same_key(cluster, tmp_path):
     wait_until(names_the_vendor)
 
 
+FEED_PAST_THE_END = """
+const done = arguments[0];
+const film = { url: location.href, start: 20, length: 60, grows: true };
+window.fetch = async (url) => {
+  if (url.pathname === '/initialization') return new Response('header');
+  Object.assign(film, { length: 10, grows: false });
+  return new Response('no such segment', { status: 404 });
+};
+const track = { getAttribute: (name) => ({ duration: 1, timescale: 1 })[name] ?? name,
+                querySelector: () => track };
+const source = { addSourceBuffer: () => ({ appendBuffer() { this.onupdateend(); } }) };
+import('/feeder.js').then(async ({ Feeder }) => {
+  const feeder = new Feeder({}, source, track, film), stop = new AbortController();
+  await feeder.run(stop.signal, () => feeder.hasAll && stop.abort());
+}).then(() => done('ended'), (error) => done(error.message));
+"""
+
+
+def test_the_page_ends_a_programme_that_was_over_before_the_segment_it_asked_for(cluster):
+    with chromium() as driver:
+        driver.get(f"http://{cluster.nodes['gateway:0']['second_address']}")
+        assert driver.execute_async_script(FEED_PAST_THE_END) == "ended"
+
+
 def test_the_track_of_subtitles_that_the_page_asks_for_stays_readable(cluster, tmp_path):
     (tmp_path / "words.srt").write_text("1\n00:00:01,000 --> 00:00:03,000\nBonjour\n")
     ffmpeg("-i", make_small_film(tmp_path / "bare.mp4", 4), "-i", tmp_path / "words.srt", "-c",

@@ -130,10 +130,11 @@ void Attachment::send(Time now, wire::Want want) {
   busy_repeat_ = kBusyRepeat.wait(granted() ? unanswered_ - 1 : busy_ ? repeats_++ : 0, jitter_);
 }
 
-void Attachment::say_goodbye(std::uint64_t session, bool fled) {
+void Attachment::say_goodbye(std::uint64_t session, Goodbye why) {
   wire::FromBox message;
   message.mutable_leave()->set_session(session);
-  message.mutable_leave()->set_fled(fled);
+  message.mutable_leave()->set_fled(why == Goodbye::kFled);
+  message.mutable_leave()->set_may_return(why == Goodbye::kSuspended);
   uplink_.send(node_.address, message);
   uplink_.send(node_.address, message);
 }

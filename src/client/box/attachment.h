@@ -9,6 +9,8 @@
 
 namespace kvod::box {
 
+enum class Goodbye : std::uint8_t { kLeft, kFled, kSuspended };  // see wire::Leave
+
 // A session's dealings with one access node: when to repeat its Want, the groups that the node
 // has told it to join, whether the node is alive, and how its film arrives.
 class Attachment {
@@ -45,7 +47,7 @@ class Attachment {
   Time want_due() const;
   Time repeat_due() const;  // the same, if the node is never silent
   void send(Time now, wire::Want want);
-  void say_goodbye(std::uint64_t session, bool fled = false);
+  void say_goodbye(std::uint64_t session, Goodbye why = Goodbye::kLeft);
 
   void receive(Time now, const wire::Packets& packets);
   void receive(Time now, const wire::Status& status);

@@ -157,6 +157,27 @@ TEST_F(Viewing, EndsWhenItsViewerLeavesAfterTheEnd) {
   }
 }
 
+TEST_F(Viewing, ThatCameBackAndFinishedIsFinishedForAllOnceItsViewerLeaves) {
+  for (const CloseReason reason : {CloseReason::kQuit, CloseReason::kSuspended}) {
+    Home& first = watch(for_a_player(0));
+    play_for(first, 2s);
+    first.box.reached({100}, now);
+    first.box.close(now, CloseReason::kSuspended);
+    Home& second = come_back(first.grants.at(0));
+    play_for(second, 2s);
+    second.box.reached({kTimeline.extent.last(), true}, now);
+    second.box.close(now, CloseReason::kEnd);
+    run(10s);
+    second.box.viewer_leaves();
+    second.box.close(now, reason);
+    run(1s);
+    Home& other = switch_on(2, auth::Terms{1, 2}, std::nullopt);
+    EXPECT_EQ(other.frames.at(0).second, 0) << static_cast<int>(reason);
+    other.box.close(now);
+    run(1s);
+  }
+}
+
 TEST_F(Viewing, ThatWasDisplacedStaysSoAfterAChangeOfTheClusterKey) {
   const std::string grant = play_and_close(CloseReason::kSuspended);
   change_cluster_key();

@@ -413,5 +413,16 @@ TEST_F(Household, ABoxThatDiesAtACutNodeFreesItsPlaceAndOneThatLivesKeepsIt) {
   EXPECT_EQ(records().at(2).end, SessionEnd::kNotYet);
 }
 
+TEST_F(Household, ADisplacedScreensLastPlaceCountsForTheOthers) {
+  const Home& first = switch_on(0, auth::Terms{0, 1}, 2000, 8s);
+  Options its = options(1);
+  its.token = token(auth::Terms{1, 1});
+  Home& second = open_another_film(its);
+  run(3s);
+  ASSERT_EQ(first.ending, CloseReason::kDisplaced);
+  second.box.close(now);
+  EXPECT_EQ(switch_on(1, auth::Terms{1, 1}, std::nullopt).frames.at(0).second, first.saves.back());
+}
+
 }  // namespace
 }  // namespace kvod::box::test

@@ -55,6 +55,21 @@ TEST_F(KeptRoom, IsTheSilentBoxsOwnThoughOthersTakeLess) {
   EXPECT_EQ(fill_with("film"), 0);
 }
 
+TEST_F(KeptRoom, IsASuspendedViewingsUnlessItsViewerHasLeft) {
+  ASSERT_GT(fill_with("film"), 10);
+  run(30s);
+  fill_with("film");
+  for (int count = 0; count < 4; ++count) homes[count].box.close(now, CloseReason::kSuspended);
+  run(10s);
+  EXPECT_EQ(fill_with("film"), 0);
+  for (int count = 4; count < 8; ++count) {
+    homes[count].box.viewer_leaves();
+    homes[count].box.close(now, CloseReason::kSuspended);
+  }
+  run(10s);
+  EXPECT_GT(fill_with("film"), 0);
+}
+
 TEST_F(KeptRoom, OutlastsARefusedChangeOfFilm) {
   ASSERT_GT(fill_with("film"), 10);
   run(30s);

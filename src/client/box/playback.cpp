@@ -236,8 +236,8 @@ void Playback::switch_to(Time now, TitleId asset) {
   buffer_ = ClientBuffer(title_.timeline, memory());
 }
 
-void Playback::end() {
-  if (roaming_) roaming_->say_goodbye();
+void Playback::end(Goodbye why) {
+  if (roaming_) roaming_->say_goodbye(why);
   roaming_.reset();
   waiting_.clear();
   buffer_.clear();  // its owner may keep a closed box for long

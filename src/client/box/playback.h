@@ -109,7 +109,7 @@ class Playback {
   bool ask_next_node(Time now);
   void refuse(Time now, const Inquiry::Failure& failure);
   void admit(Time now, const wire::Status& status);
-  void end();
+  void end(Goodbye why = Goodbye::kLeft);
   bool borrow(Time now, const wire::BlockName& name);
   void borrow_ahead();
   void keep(Time now, const wire::BlockRef& block);

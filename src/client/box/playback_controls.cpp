@@ -119,7 +119,9 @@ void Playback::note_control(Time now) {
 }
 
 void Playback::close(Time now, CloseReason reason) {
-  if (reason == CloseReason::kQuit && keeps_grant()) saver_.give_up_grant(now);
+  if (keeps_grant() && (reason == CloseReason::kQuit || viewer_leaves_)) {
+    saver_.viewer_left(now, reason);
+  }
   if (stage_ == Stage::kOver) return;
   if (admitted()) {
     // The store takes this save for unattended, so it must not stand in for those that still wait.
@@ -139,7 +141,10 @@ void Playback::close(Time now, CloseReason reason) {
     saver_.close(now, last, std::move(how));
     observer_.stopped_at(now, picture.frame);
   }
-  end();
+  // Its grant lets it back in unjudged, so its room must not go to a newcomer meanwhile.
+  const bool may_return =
+      reason == CloseReason::kSuspended && saver_.has_ticket() && !viewer_leaves_;
+  end(may_return ? Goodbye::kSuspended : Goodbye::kLeft);
   observer_.closed(now, reason);
 }
 

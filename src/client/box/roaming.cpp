@@ -59,8 +59,8 @@ void Roaming::demand(Time now, std::uint32_t command) {
   if (trial_) trial_->candidate->demand(now, command);
 }
 
-void Roaming::say_goodbye() {
-  current_->say_goodbye(session_);
+void Roaming::say_goodbye(Goodbye why) {
+  current_->say_goodbye(session_, why);
   if (trial_) trial_->candidate->say_goodbye(session_);
 }
 
@@ -314,7 +314,8 @@ void Roaming::conclude(Time now, Verdict verdict) {
   peer_was_silent_ = verdict == Verdict::kStay && current_->failed() &&
                      (peer_was_silent_ || trial.candidate->answered_at() == kNever);
   const bool outdone = trial.cause == Cause::kStarved && trial.proven_at != kNever;
-  trial.candidate->say_goodbye(session_, verdict == Verdict::kMove && outdone);
+  trial.candidate->say_goodbye(
+      session_, verdict == Verdict::kMove && outdone ? Goodbye::kFled : Goodbye::kLeft);
   listen_to_beacons();
 }
 

@@ -32,7 +32,7 @@ class Roaming {
           std::function<wire::Want()> make_want);
 
   void demand(Time now, std::uint32_t command);
-  void say_goodbye();
+  void say_goodbye(Goodbye why = Goodbye::kLeft);
 
   bool deals_with(Address node) const { return attachment_at(node) != nullptr; }
   // These two are true if they call for `advance`, which most packets and beacons do not.

@@ -80,14 +80,18 @@ void Saver::note_admission(Time now) {
 
 void Saver::close(Time now, std::optional<Reached> reached, wire::Ending ending) {
   ending_ = std::move(ending);
+  if (reached && reached->unattended && !ending_.viewer_left()) closed_unattended_ = reached;
   add(now, reached, SaveKind::kPosition);
   closing_sequence_ = sequence_;
   wind_up(now);
 }
 
-void Saver::give_up_grant(Time now) {
-  ending_.set_keeps_grant(false);
-  add(now, std::nullopt, SaveKind::kPosition);
+// An unattended place counts for more once its viewer has left it, so it is saved again.
+void Saver::viewer_left(Time now, CloseReason reason) {
+  if (reason != CloseReason::kQuit && !closed_unattended_) return;
+  ending_.set_keeps_grant(reason != CloseReason::kQuit);
+  ending_.set_viewer_left(true);
+  add(now, std::exchange(closed_unattended_, std::nullopt), SaveKind::kPosition);
   give_up_at_ = now + kLinger;
 }
 

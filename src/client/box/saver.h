@@ -36,7 +36,7 @@ class Saver {
   void close(Time now, std::optional<Reached> reached, wire::Ending ending);
   bool keeps_grant() const { return ending_.keeps_grant(); }
   // After a close that kept the grant.
-  void give_up_grant(Time now);
+  void viewer_left(Time now, CloseReason reason);
   // Nothing more will be saved, and what waits is given up in the end.
   void wind_up(Time now);
 
@@ -104,6 +104,7 @@ class Saver {
   std::vector<Pending> saves_;  // oldest first
   std::uint64_t closing_sequence_ = 0;
   wire::Ending ending_;
+  std::optional<Reached> closed_unattended_;
   Time give_up_at_ = kNever;
   std::uint64_t fenced_ = 0;
 };

@@ -187,7 +187,7 @@ TEST_F(Saves, ASmallerPlanTakesBackNothingThatWasPlayedBeforeIt) {
   old.box.close(now, CloseReason::kDisplaced);
   run(1s);
   EXPECT_EQ(stored(0).frame, old.saves.back());
-  EXPECT_EQ(stored().frame, old.saves.end()[-2]);
+  EXPECT_EQ(stored().frame, old.saves.back());
 }
 
 TEST_F(Saves, SavesOutrankThoseOfAnEarlierBootWithTheSameSessionNumber) {

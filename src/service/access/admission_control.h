@@ -37,7 +37,7 @@ class AdmissionControl {
     kLeft,
     kReplaced,  // by the screen's next session
     kRefused,
-    kForgotten,  // the box fell silent, or the node was paused
+    kForgotten,  // the box fell silent or suspended its viewing, or the node was paused
   };
 
   // What the servers have answered.

@@ -30,6 +30,10 @@ store::Save read_save(const wire::Save& request, SubscriberId subscriber, std::u
   const bool unseen = request.unchosen() || request.unshown();
   const std::int64_t touched_ms =
       request.touched_ms() != 0 ? request.touched_ms() : request.began_ms();
+  // A displaced screen must not outrank its displacer, so its last place ranks as a quit after
+  // unattended play does: as of its place before.
+  const bool is_displaced = ending.stopped_by() == wire::DISPLACED;
+  const bool was_watching = is_displaced && !request.unattended();
   return {.viewing = {subscriber, title.film_key()},
           .session = request.session(),
           .began = date_until(request.began_ms(), store::Date::max()),
@@ -41,9 +45,9 @@ store::Save read_save(const wire::Save& request, SubscriberId subscriber, std::u
           .screen = screen,
           .finished = request.finished() || (ending.reached_end() && request.frame() == 0),
           .evidence = unseen ? Evidence::kFetched : evidence_numbered(request.evidence()),
-          .unattended = request.unattended() || ending.stopped_by() == wire::DISPLACED,
-          .key_came_late = request.key_came_late() && ending.stopped_by() != wire::DISPLACED,
-          .viewer_left = ending.viewer_left(),
+          .unattended = request.unattended() || is_displaced,
+          .key_came_late = request.key_came_late() && !is_displaced,
+          .viewer_left = ending.viewer_left() || was_watching,
           .touched = date_until(touched_ms, now)};
 }
 

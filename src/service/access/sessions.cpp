@@ -249,7 +249,7 @@ void Sessions::leave(Time now, const auth::Caller& caller, const wire::Leave& le
   Session* session = table_.visit(now, caller, leave.session());
   if (session == nullptr) return;
   if (leave.fled() && session->admitted()) probation_.note_flight(now, table_.size());
-  close(now, *session, Ending::kLeft);
+  close(now, *session, leave.may_return() ? Ending::kForgotten : Ending::kLeft);
 }
 
 bool Sessions::send_away(Time now, std::size_t count) {

@@ -1,6 +1,7 @@
 #include "service/store/viewing_record.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -59,6 +60,19 @@ TEST(ViewingRecord, ABookmarkWhoseRemovalMayBeForgottenIsRefused) {
   EXPECT_EQ(record.save(box.does(Kind::kBookmark, 1, kEvening + 2s), kEvening + 2s),
             SaveOutcome::kCommitted);
   EXPECT_THAT(record.bookmarks, ElementsAre(1));
+}
+
+// It keeps the date of its freeze for a minute, and never says when a key was pressed.
+TEST(ViewingRecord, ExpectedToFailWhatABoxOfTheThirdReleasePlaysByItselfUndoesNothing) {
+  ViewingRecord record;
+  Session frozen;
+  Session other{2, kEvening + 10s, 1};
+  record.save(frozen.does(Kind::kPosition, 100, kEvening), kEvening);
+  record.save(other.does(Kind::kPosition, 5000, kEvening + 20s), kEvening + 20s);
+  record.save(frozen.does(Kind::kPosition, 350, kEvening), kEvening + 40s);
+  EXPECT_EQ(record.places.frame(), 5000);
+  record.save(frozen.does(Kind::kPosition, 1850, kEvening + 100s), kEvening + 100s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.places.frame(), 5000), "5000");
 }
 
 TEST(ViewingRecord, ClocksThatWerePutBackHoldUpNoSave) {

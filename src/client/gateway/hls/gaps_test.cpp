@@ -119,6 +119,20 @@ TEST_P(HlsOutage, ThatBeginsWithAJumpCostsNoFilm) {
   EXPECT_THAT(player.slates, IsEmpty());
 }
 
+TEST_F(HlsGaps, NodesThatStandStillJustAfterGrantingAJumpCostNoFilm) {
+  open_at(0);
+  EXPECT_TRUE(reaches(2, 5s));
+  lose(200, kTimeline.blocks());
+  player.press({Button::kJump, static_cast<double>(kTimeline.first_frame(200))});
+  reaches(100, 300ms);
+  for (auto& node : nodes) node.stopped = true;
+  lose(0, 0);
+  reaches(100, 3s);
+  for (auto& node : nodes) node.stopped = false;
+  EXPECT_TRUE(reaches(105, 20s));
+  EXPECT_THAT(player.slates, IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(MsBefore, HlsOutage, testing::Values(0, 200, 1000));
 
 TEST_F(HlsGaps, AnOutageOfEveryServerCostsNoFilm) {

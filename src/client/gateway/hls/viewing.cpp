@@ -94,9 +94,11 @@ bool Viewing::tick(Time now, bool is_connected) {
 
 // The whole viewing ends, since a player that is refused one segment skips to the next.
 void Viewing::hear_of_copies(Time now, bool are_ruined) {
+  if (parting_ == Parting::kFilmIsRuined && !are_ruined) makes_way_at_ = now;
   if (!are_ruined || !is_admitted()) unruined_at_ = now;
   const auto is_stuck = [now](const Waiting& each) { return now >= each.since + kLongWait; };
   if (now < unruined_at_ + kTimeToMend || std::ranges::none_of(waiting_, is_stuck)) return;
+  parting_ = Parting::kFilmIsRuined;
   session_.suspend();
   refuse_all(
       last_word_.emplace(Answer{Outcome::kUnavailable, "no server has a whole copy of this film"}));

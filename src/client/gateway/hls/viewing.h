@@ -51,6 +51,7 @@ class Viewing {
     kNone,
     kGaveUpARequest,  // which a paused player does not do
     kSaidGoodbye,
+    kFilmIsRuined,
   };
 
   void take_up(Time now, const PageReport& report);

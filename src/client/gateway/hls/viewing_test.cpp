@@ -85,6 +85,12 @@ TEST_F(HlsViewing, AFilmThatNoServerCanMendEndsTheViewingWithAReason) {
   viewing.hear_of_copies(now, true);
   EXPECT_EQ(closed, box::CloseReason::kSuspended);
   EXPECT_THAT(get({Resource::Kind::kSegment, 0, 11}).value().text, HasSubstr("whole copy"));
+  run(1s);
+  EXPECT_TRUE(stays);
+  viewing.hear_of_copies(now, false);
+  run(1s);
+  EXPECT_FALSE(stays)
+      << "once the film is mended, a player that has kept trying gets a new session";
 }
 
 TEST_F(HlsViewing, AnOutageIsWaitedOut) {

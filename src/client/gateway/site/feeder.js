@@ -14,7 +14,8 @@ export async function fetchBytes(url, options) {
     options.signal.throwIfAborted();
     const answer = await fetch(url, options).catch(() => null);
     if (answer && !answer.ok && answer.status < 500) {
-      throw Object.assign(new Error(await answer.text()), { refused: answer.status === 403 });
+      const { status } = answer;
+      throw Object.assign(new Error(await answer.text()), { refused: status === 403, missing: status === 404 });
     }
     const bytes = answer?.ok && await answer.arrayBuffer().catch(() => null);
     if (bytes) return bytes;
@@ -48,8 +49,11 @@ export class Feeder {
     signal.addEventListener('abort', () => this.restart());
     while (!signal.aborted) {
       const fetching = this.fetching = new AbortController();
-      await this.step(fetching.signal).catch((error) => {
-        if (!fetching.signal.aborted) throw error;
+      const { grows } = this.film;
+      await this.step(fetching.signal).catch(async (error) => {
+        // A growing film may have ended before that segment, as its next manifest will say.
+        if (error.missing && grows) await sleep(RETRY_MS);
+        else if (!fetching.signal.aborted) throw error;
       });
       afterEach();
     }

@@ -1,0 +1,11 @@
+# A suspended viewing lost its room
+
+**Found by:** A model, as tester. Nine DASH apps filled a node, and their gateway was stopped cleanly for 3 s. Nine newcomers were admitted, and five of the first nine then had no film. A kill of the gateway did no harm.
+
+**Cause.** A suspended session said the same goodbye as one that had quit, so its room was freed. Its grant then let it back in unjudged.
+
+**Fix.** The goodbye says that the viewing may return, and the node treats it as a box that has fallen silent. One that never played, or whose viewer has left, frees its room at once.
+
+**Cost.** A player that vanishes keeps its room for 3 minutes more, as a dead box does. A longer pause with no connection is the known case of a box that comes back late.
+
+**Test.** `KeptRoom.IsASuspendedViewingsUnlessItsViewerHasLeft`, which failed before.
