@@ -13,3 +13,5 @@ The store ranks it as it already ranked a quit after unattended play, so nothing
 **Tests.** `LateKey.*`. `ThatPlaysLetsWhatIsThenWatchedCount` had the other screen save after the press, and so demanded this bug. In the tester's case no other screen was in use, so that screen now saves before the press.
 
 **Cost.** If two screens watch one film at once, the one whose key came late counts only for itself until its next key.
+
+**My fix had a bug,** which a model found as tester. If the freeze had interrupted the picture, the box took the key's early date for a long wait of its own, and nothing that followed counted. That wait now runs from the key's arrival (`Saves.ALateSeekThatEndsAFreeze*`).

@@ -18,4 +18,4 @@ Serving the seek first was not tried: between two requests at the new place, the
 ## Parked requests beyond the end
 
 A model, as tester, paused the store across a programme's end. Requests for segments beyond it were parked, and got 404 once the end was recorded. The page showed an error, and Shaka Player never ended.
-The page now waits for the next manifest after such a 404 (`test_the_page_ends_a_programme_that_was_over_*`). No cure was tried for Shaka Player.
+The page now waits for the next manifest after such a 404 (`test_the_page_ends_a_programme_that_was_over_*`). For Shaka Player I answered those requests with an empty MP4 box. In the one run, neither it nor the page then ended, so that is not in.

@@ -10,3 +10,5 @@ Always giving the new master would move such a player by the masters' shift, and
 **Cost.** `DESCRIBE` comes before the `PLAY`, so it gives the new master's length to both.
 
 **Test.** `test_an_rtsp_url_gives_the_new_master_unless_its_player_goes_on_at_a_time`.
+
+**My first version** took any film of that name for the new master, so a model that tested it got next week's programme in mid-film. It must now be the same film.

@@ -20,3 +20,6 @@ Where only a grant could admit a screen, one that the store has never heard of c
 **Coming back was taken for play.** A session that reopened a viewing stored its grant at once, so a second look at each film still gathered grants. It now waits for a sign of play, like the first (`Viewing.ThatCameBackButNeverPlayedEndsToo`).
 That left a screen that came back within each minute, since the minute was counted from the newest session. It now runs from the start of the grant's term, which only a valid token renews (`ThatKeepsComingBackButNeverPlaysEndsToo`).
 The first cure also lost the record of a goodbye that came after a gateway's restart, as `test_viewings.py` showed. A close that ends the grant now puts a reopened session on record.
+
+**Each cure shut out a rightful viewer,** as a model that tested them found. A player that took its first film only after coming back gave no sign of play, so it lapsed; film that is delivered now puts a session on record.
+And an app that restarted in a retired film had no minute left, though the store held its term. The tests are `Viewing.ThatTookItsFirstFilm*` and `OfAnAppThatRestarted*`.

@@ -437,13 +437,19 @@ def test_an_rtsp_url_gives_the_new_master_unless_its_player_goes_on_at_a_time(cl
             return float(box.headers["Range"].split("-")[1])
 
     cluster.kvod("ingest", make_small_film(tmp_path / "cut.mp4", 12))
-    urls = {each: rtsp_url(cluster, each, title="cut") for each in (175, 176)}
+    urls = {each: rtsp_url(cluster, each, title="cut") for each in (175, 176, 177)}
     wait_until(lambda: describes(175))
     assert length_played(175, 0) == length_played(176, 0) == 12
     cluster.kvod("ingest", make_small_film(tmp_path / "recut.mp4", 8), "--name", "cut",
                  "--replace", "--places", "keep")
     wait_until(lambda: length_played(175, 0) == 8)
     assert length_played(176, 2) == 12
+    cluster.kvod("titles", "rename", "cut", "last week's")
+    cluster.kvod("titles", "retire", "last week's")
+    cluster.kvod("ingest", make_small_film(tmp_path / "next.mp4", 5), "--name", "cut",
+                 "--id", "next")
+    wait_until(lambda: describes(177))
+    assert length_played(176, 0) == 12, "another film of that name is no new master"
 
 
 def test_an_hls_player_behind_a_proxy_that_keeps_no_connection_finishes_its_film(cluster):

@@ -215,6 +215,17 @@ TEST_F(Saves, ABoxThatPlaysOnByItselfUndoesNothingThatIsDoneLater) {
   EXPECT_EQ(stored().frame, later);
 }
 
+TEST_F(Saves, ALateSeekThatEndsAFreezeCountsIfNoOtherScreenHasPlayed) {
+  Home& first = switch_on(screen(0), 100);
+  first.stopped = true;
+  run(6s);
+  first.stopped = false;
+  first.box.set_keys({.late_by = 6s});
+  first.box.jump(now, 5000);
+  run(15s);
+  EXPECT_GE(stored().frame, 5000);
+}
+
 TEST_F(Saves, TheLastPictureBeforeAFreezeCountsForTheHousehold) {
   Home& tv = switch_on(screen(0), 100, 5s);
   const FrameIndex seen = tv.frames.back().second;

@@ -431,6 +431,30 @@ TEST_F(Viewing, ThatCameBackButNeverPlayedEndsToo) {
   EXPECT_TRUE(come_back(player.grants.at(0)).refusal);
 }
 
+TEST_F(Viewing, ThatTookItsFirstFilmOnlyAfterComingBackOutlastsItsToken) {
+  token_life = 30s;
+  Home& first = watch(for_a_player(0));
+  run(1s);
+  first.box.close(now, CloseReason::kSuspended);
+  Home& second = come_back(first.grants.at(0));
+  second.box.delivered(25);
+  second.box.close(now, CloseReason::kSuspended);
+  run(1s);
+  wait(2min);
+  EXPECT_TRUE(plays(come_back(first.grants.at(0))));
+}
+
+TEST_F(Viewing, OfAnAppThatRestartedAfterItsLicenceHasTimeToBegin) {
+  play_and_close(CloseReason::kSuspended);
+  set_licensed(false);
+  wait(2min);
+  Home& restarted = watch(for_a_player(0));
+  run(2s);
+  restarted.box.close(now, CloseReason::kSuspended);
+  run(20s);
+  EXPECT_TRUE(plays(come_back(restarted.grants.at(0))));
+}
+
 TEST_F(Viewing, ThatKeepsComingBackButNeverPlaysEndsToo) {
   token_life = 30s;
   Home* player = &watch(for_a_player(0));

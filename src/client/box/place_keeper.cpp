@@ -16,7 +16,7 @@ PlaceKeeper::PlaceKeeper(const Cadence& cadence, bool owner_names_place, Opening
       viewer_(opening == Opening::kReconnect ? Viewer::kReconnecting : Viewer::kPresent) {}
 
 void PlaceKeeper::admitted(Time now, FrameIndex frame) {
-  touched_ = now;
+  touched_ = heard_at_ = now;
   first_ = frame;
 }
 
@@ -24,6 +24,7 @@ void PlaceKeeper::key_pressed(Time now) {
   if (!is_attended()) news_ = News::kLeap;
   viewer_ = keys_.are_late() ? Viewer::kWasPresent : Viewer::kPresent;
   touched_ = std::max(touched_, now - keys_.late_by);
+  heard_at_ = now;
 }
 
 void PlaceKeeper::left_alone() {

@@ -33,7 +33,7 @@ class PlaceKeeper {
   bool is_attended() const { return viewer_ == Viewer::kPresent; }
   bool is_reconnecting() const { return viewer_ == Viewer::kReconnecting; }
   bool owner_names_place() const { return owner_names_place_; }
-  Time touched() const { return touched_; }
+  Time heard_at() const { return heard_at_; }
   // The owner has named a place that is yet to be saved.
   bool has_news() const { return news_ != News::kNone; }
   bool has_leapt() const { return news_ == News::kLeap; }  // far from the one before
@@ -57,6 +57,7 @@ class PlaceKeeper {
   Viewer viewer_;
   Keys keys_;
   Time touched_;
+  Time heard_at_;  // when that key arrived
   FrameIndex first_ = 0;
   std::optional<Place> named_;
   Time named_at_;

@@ -166,6 +166,11 @@ void Playback::go_on_record(Time now) {
   saver_.note_admission(now);
 }
 
+void Playback::delivered(FrameIndex frames) {
+  frames_delivered_ = frames;
+  if (frames > 0 && admitted() && !saver_.has_ticket()) go_on_record(now_);
+}
+
 void Playback::player_plays(Time now) {
   player_proved_at_ = now;
   player_fetches(now);

@@ -53,7 +53,7 @@ class Playback {
   void viewer_leaves() { viewer_leaves_ = true; }
   void recall(Time now) { saver_.recall(now, keeper_.is_reconnecting()); }
   void time_recall(Time at) { saver_.time_recall(at); }
-  void delivered(FrameIndex frames) { frames_delivered_ = frames; }
+  void delivered(FrameIndex frames);
   void player_plays(Time now);
   void player_fetches(Time now);
   void player_reported(PlayerFigures figures) { player_figures_ = figures; }

@@ -227,7 +227,7 @@ void Playback::take_effect(Time now, WaitingCommands::Entry entry) {
 
 // When a picture comes back, a viewer who has had none for long may be at another screen.
 bool Playback::viewer_may_have_left(Time now) const {
-  if (playout_.phase() == Phase::kInterrupted) return now > keeper_.touched() + kSameMoment;
+  if (playout_.phase() == Phase::kInterrupted) return now > keeper_.heard_at() + kSameMoment;
   return now > std::max(pressed_at_, playout_.reached_at(now).value_or(pressed_at_)) + kOutage;
 }
 

@@ -214,7 +214,9 @@ class Connection final : public Outbox, public Session::Player {
   std::optional<Title> replacement_of(const Title& title, const std::string& name,
                                       const std::string& token_text) const {
     auto listed = title.retired ? services_.library.find(name) : std::nullopt;
-    if (!listed || listed->protection || listed->id == title.id) return std::nullopt;
+    if (!listed || listed->protection || listed->film_key() != title.film_key()) {
+      return std::nullopt;
+    }
     const auto token = services_.check_token(token_text);
     if (!token || services_.library.why_not(token->claim, *listed, services_.date())) {
       return std::nullopt;
