@@ -23,3 +23,6 @@ The first cure also lost the record of a goodbye that came after a gateway's res
 
 **Each cure shut out a rightful viewer,** as a model that tested them found. A player that took its first film only after coming back gave no sign of play, so it lapsed; film that is delivered now puts a session on record.
 And an app that restarted in a retired film had no minute left, though the store held its term. The tests are `Viewing.ThatTookItsFirstFilm*` and `OfAnAppThatRestarted*`.
+
+An earlier tester's script showed a third: a player that went to a second gateway and back got 409 for good. The new session had displaced the old, whose close then ended the viewing, since the store knew of no later one.
+A node now stores the grant of a session that takes up a viewing which the store already holds. That is one write for each return (`Viewing.IsNotEndedByALookAtAnotherGateway`).

@@ -295,6 +295,14 @@ TEST_F(Viewing, IsNotEndedByItsOwnEarlierSession) {
   EXPECT_TRUE(plays(come_back(earlier.grants.at(0))));
 }
 
+TEST_F(Viewing, IsNotEndedByALookAtAnotherGateway) {
+  Home& earlier = watch(for_a_player(1));
+  play_for(earlier, 4s);
+  come_back(earlier.grants.at(0));
+  ASSERT_EQ(earlier.ending, CloseReason::kDisplaced);
+  EXPECT_TRUE(plays(come_back(earlier.grants.at(0))));
+}
+
 TEST_F(Viewing, IsMadeNoLongerByReboots) {
   switch_on(0).stopped = true;
   set_licensed(false);

@@ -103,8 +103,10 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
   // What the servers know of the session that this one takes over holds good, and the box must not
   // wait for them while they are down: it would go and be refused.
   const bool registered = proven || was_registered(caller.claim.screen_id(), title.id, live);
+  const bool is_stored = proven && evidence->stored && evidence->stored->viewing == grant.viewing;
   return Accept{want.has_current() ? Standing::kAdmitted : Standing::kRebooted,
-                registered ? Stage::kAdmitted : Stage::kTakingOver, grant, rests_on_signature};
+                registered ? Stage::kAdmitted : Stage::kTakingOver, grant, rests_on_signature,
+                is_stored};
 }
 
 std::optional<Refusal> AdmissionControl::check_newcomer(Time now, const auth::Claim& claim,

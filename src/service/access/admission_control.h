@@ -25,6 +25,7 @@ class AdmissionControl {
     Stage stage{};
     auth::Grant grant;
     bool rests_on_signature = false;  // so the grant must yet be checked
+    bool takes_up_stored_viewing = false;
   };
   struct RepeatRefusal {
     Refusal refusal;

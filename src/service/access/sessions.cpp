@@ -147,6 +147,8 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
     }
     Session& session = open(now, caller, want, title, *accept);
     if (!shown) reporter_.note_new(now, session);
+    // Its player may take no film, and the close of the session before must not end the viewing.
+    if (accept->takes_up_stored_viewing) reporter_.store_grant(now, session);
     // One that has proof does not wait for this, but its close must find it on record.
     if (session.standing == Standing::kRebooted || session.stage == Stage::kTakingOver) {
       admission_.register_session(now, session);
