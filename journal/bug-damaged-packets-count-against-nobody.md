@@ -18,5 +18,9 @@ If it was an access node, all six boxes lost 10 to 552 of 750 frames. If it was 
 
 **Cost.** None until a block is found damaged. After that a node decrypts what those servers send. Boxes go back to a damaging home now and then, and leave again within their lead: three moves in 30 s.
 
-**Left.** Nothing tells the operator of an access node that damages packets, and released boxes stay with it.
-A second model damaged 0.2% of the packets on a box's own line. Boxes then moved between sound nodes, and had gaps in two windows of three; without this fix they had only stalls, in two. That has not been followed up.
+**Telling the operator.** A box now says in its Want that blocks keep failing. Once a quarter of a node's households say so, and at least three, it opens its servers' blocks. If those are sound, it shows `film_damaged`. Test: `DamagedFilm.TheNodeThatSendsItSaysSoUntilItIsMended`.
+
+**A damaging line.** A second model damaged 0.2% of the packets on a box's own line. Boxes then moved between sound nodes, and had gaps. A box whose damage follows it to the next node now blames no node while it lasts.
+In `DamagingLine.DoesNotKeepItsBoxMoving` peers took it in nine times in 40 s, and now at most once.
+
+**Left.** Released boxes stay with a damaging node, and say nothing of it.

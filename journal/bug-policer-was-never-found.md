@@ -11,7 +11,10 @@
 **On real processes,** once each: 180 viewers who came over 33 s found a policer of about 130 streams, with no stall. Eighty who came in 15 s passed one of about 42 before the first trial, and had 12,000 frames in gaps.
 So did they behind a bucket of a whole second, which let that trial pass.
 
-**Still open.** Those two, and a policer that is lowered under the load. Once the load is over the rate, there is no calm to compare with. Sending less as an experiment would tell it from lossy lines, but would starve those. It was not built.
+**Once the load is over the rate** there is no calm to compare with. Sending less as an experiment would starve lossy lines, but sending more costs them nothing. So `PolicerProbe` pads for every other second while over 15% is lost, and finds the link narrow if the loss twice rises and falls with that.
+Its first finding lapsed at once, since nothing had confirmed it. It has been run only against the unit tests' model of a link: `LinkMeter.FindsALinkThatBeginsToDropUnderItsLoad` and `FindsAPolicerThatARushPasses`.
+
+**Still open.** That takes about 7 s, with gaps, and needs room in the budget. A large bucket still hides a policer until the load has passed it.
 
 **Cost.** A few comparisons in each beat.
 

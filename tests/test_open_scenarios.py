@@ -80,7 +80,6 @@ def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path):
     scenario(tmp_path, "lone-node-heals-late", [1, 3, *range(5, 16)], {"isolation", "resume"})
 
 
-@open_bug("the link's trials can fail by chance")
 def test_a_lone_node_serves_everybody_soon_after_its_link_heals_on_every_seed(tmp_path):
     on_every_seed(tmp_path, "lone-node-heals-late", [2, 4], {"isolation", "resume"})
 
@@ -173,7 +172,14 @@ def test_boxes_that_try_a_peer_keep_a_full_service_group_within_its_budget(tmp_p
         assert report(tmp_path)["violations"]["budget"] == 0
 
 
-@open_bug("a start that is repeated waits like a control")
+def test_a_box_whose_first_film_was_lost_does_not_wait_like_a_control(tmp_path):
+    for seed in range(1, 17):
+        done = kvod("simulate", OPEN / "box-is-admitted-as-film-is-lost.toml", "--out", tmp_path,
+                    *settings(f"seed={seed}"), expect=None)
+        assert "Promises" in done.stdout and "stayed interrupted" not in done.stdout, seed
+
+
+@open_bug("full servers are slow to start many boxes at once")
 def test_a_box_whose_first_film_was_lost_has_a_picture_soon_after_the_fault(tmp_path):
     on_every_seed(tmp_path, "box-is-admitted-as-film-is-lost", [15], {"isolation"})
 

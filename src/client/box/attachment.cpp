@@ -117,6 +117,7 @@ void Attachment::send(Time now, wire::Want want) {
   want.set_groups_seen(groups_version_);
   if (want.has_harm()) harm_told_ = want.harm();
   want.set_no_multicast(!hears_multicast());
+  want.set_film_damaged(reception_.keeps_spoiling());
   *message.mutable_want() = std::move(want);
   for (int copies = std::max(std::exchange(copies_owed_, 0), 1); copies > 0; --copies) {
     uplink_.send(node_.address, message);
@@ -188,6 +189,7 @@ void Attachment::receive(Time now, const wire::Status& status) {
   if (answers) unanswered_ = 0;
   sends_away_ = status.go_elsewhere();
   full_ = status.full();
+  link_narrow_ = status.link_narrow();
   slow_ = status.slow();
   out_of_touch_ = status.out_of_touch();
   frames_ = status.frames();

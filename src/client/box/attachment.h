@@ -53,6 +53,7 @@ class Attachment {
   void receive(Time now, const wire::Status& status);
   void receive(Time now, const wire::Beacon& beacon);
   void blame_for(Piece damaged) { reception_.spoil(damaged); }
+  void forget_loss() { reception_.forget_loss(); }
 
   const Node& node() const { return node_; }
   const Reception& reception() const { return reception_; }
@@ -71,6 +72,7 @@ class Attachment {
   bool full() const { return full_; }
   // It has not leased the box's lead to come much faster than it is shown.
   bool slow() const { return slow_; }
+  bool link_narrow() const { return link_narrow_; }
   // It says that it is catching up, and that commands wait their turn.
   bool busy() const { return busy_; }
   bool is_late(Time now) const { return busy_ || is_excused(now); }
@@ -125,6 +127,7 @@ class Attachment {
   bool lost_ = false;
   bool full_ = false;
   bool slow_ = false;
+  bool link_narrow_ = false;
   bool sends_away_ = false;
   bool busy_ = false;
   bool peers_busy_ = false;

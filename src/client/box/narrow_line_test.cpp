@@ -1,6 +1,4 @@
 // Lines that are too narrow for their boxes, which a node must not take for its own link.
-#include <gtest/gtest-spi.h>
-
 #include "client/box/test_field.h"
 
 namespace kvod::box::test {
@@ -69,13 +67,11 @@ TEST_P(NarrowStreet, IsNotTakenForTheNodesLinkHoweverFewViewersAreElsewhere) {
 
 INSTANTIATE_TEST_SUITE_P(With, NarrowStreet, testing::Values(0, 1, 2, 6));
 
-// The few whose echoes are prompt are outvoted, as boxes that lie must be, unless the cluster file
-// says that the others share a link.
-TEST_F(NarrowLine, ExpectedToFailOfAStreetThatTheClusterFileLeavesOutIsNotEither) {
+TEST_F(NarrowLine, OfAStreetThatTheClusterFileLeavesOutIsNotEither) {
   for (int neighbors = 0; neighbors < 2; ++neighbors) watch(options());
   for (std::uint32_t home = 1; home <= 14; ++home) join_crowd(options(), {0x0A050000 + home, 1});
   const double least = congest_crowd();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(least, to_streams(nodes[0].status().budget)), "least");
+  EXPECT_EQ(least, to_streams(nodes[0].status().budget));
 }
 
 }  // namespace

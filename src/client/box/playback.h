@@ -124,6 +124,8 @@ class Playback {
   bool grant(Time now, std::uint32_t number);  // true if that is news
   Duration longest_start() const;
   Time withholds_until() const;
+  bool has_lost_start(Time now) const;
+  bool is_on_narrow_link() const { return roaming_ && roaming_->current().link_narrow(); }
   bool withholds(Time now) const;
   void end_rest(Time now);
   FrameIndex origin() const;

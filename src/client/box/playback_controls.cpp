@@ -155,7 +155,8 @@ void Playback::issue(Time now, const Command& command) {
   }
   // A play that waits may still take effect, at the picture that is held for it.
   if (waiting_.empty()) playout_.release();
-  waiting_.add(announce(now, command), withholds(now) ? 0 : demand(now));
+  const Command announced = announce(now, command);
+  waiting_.add(announced, withholds(now) ? 0 : demand(now));
 }
 
 // Each grant takes the feed from the command before. A viewer who keeps pressing would starve them
@@ -165,11 +166,14 @@ bool Playback::withholds(Time now) const {
 }
 
 Duration Playback::longest_start() const {
+  if (is_on_narrow_link()) return kRenewal;
   return playout_.slow_start(intake_.large_block_on_line());
 }
 
-// A slow line also gains slowly on its picture, once that has started.
+// A slow line also gains slowly on its picture, once that has started. Behind a node's narrow link
+// even a first control can find the picture with too little in hand.
 Time Playback::withholds_until() const {
+  if (is_on_narrow_link()) return pressed_at_ + kTimeToBridgeSlowly;
   return control_granted_at_ +
          (longest_start() > kTimeToBridge ? kTimeToBridgeSlowly : kTimeToBridge);
 }
@@ -310,6 +314,7 @@ bool Playback::can_start(Time now) const {
 void Playback::end_rest(Time now) {
   if (!breaker_.resting()) return;
   breaker_.end_rest();
+  roaming_->forget_loss();  // or a line that has healed would fail its trial for its past
   current_number_ = demand(now);
   if (!waiting_.empty()) start_over(now, waiting_.newest()->command);
 }
@@ -320,7 +325,7 @@ void Playback::mind_line(Time now) {
   const Reception& reception = roaming_->current().reception();
   const bool suffering = playout_.in_gap() || playout_.stalled() || waiting_.granted() != nullptr ||
                          (breaker_.on_trial() && intake_.lacking());
-  if (!breaker_.update(now, suffering, reception)) return;
+  if (!breaker_.update(now, suffering && !roaming_->current().link_narrow(), reception)) return;
   current_number_ = demand(now);
   waiting_.grant(now, current_number_);
   observer_.line_failed(now, reception.loss(), breaker_.rests_until() - now);
@@ -336,6 +341,13 @@ void Playback::mind_blank(Time now) {
   }
 }
 
+// A start that is repeated has given up its stream, and must not wait for another as controls do.
+// But all the boxes of a busy node open late.
+bool Playback::has_lost_start(Time now) const {
+  const bool is_repeated = numbers_ > 1;
+  return is_repeated && playout_.opens_late(now) && roaming_ && !roaming_->current().busy();
+}
+
 void Playback::follow_playout(Time now) {
   if (const auto* granted = waiting_.granted()) {
     if (can_start(now)) {
@@ -348,6 +360,11 @@ void Playback::follow_playout(Time now) {
     }
   }
   if (playout_.over() && waiting_.empty()) return reach_end(now);
+  // The node hears that an opening is late only with a new command.
+  const bool is_queued = !waiting_.empty() && waiting_.granted() == nullptr;
+  if (is_queued && has_lost_start(now) && !has_lost_start(roaming_->current().demanded())) {
+    start_over(now, waiting_.newest()->command);
+  }
   if (waiting_.withheld() && !withholds(now)) waiting_.ask(demand(now));
   if (playout_.phase() == Phase::kRewound && waiting_.empty()) {
     issue(now, {.kind = CommandKind::kPlay, .frame = 0, .automatic = true});

@@ -76,7 +76,7 @@ void Playback::keep(Time now, const wire::BlockRef& block) {
     plaintext.clear();
   } else if (!media::unseal(title_, *block, plaintext)) {
     ++counters_.malformed;
-    if (roaming_) roaming_->note_damage({name.track, name.index});
+    if (roaming_) roaming_->note_damage(now, {name.track, name.index});
     return;
   }
   ClientBuffer::Slot* slot = buffer_.reserve({name.track, name.index}, intake_.outlook());

@@ -89,7 +89,8 @@ wire::Want Playback::make_want() const {
         want.has_current() && !command.automatic && waited > kWorthTelling) {
       want.set_waited_ms(static_cast<std::uint32_t>(waited / std::chrono::milliseconds(1)));
     }
-    want.set_interrupted(playout_.phase() == Phase::kInterrupted && !breaker_.on_trial());
+    want.set_interrupted((playout_.phase() == Phase::kInterrupted || has_lost_start(now_)) &&
+                         !breaker_.on_trial());
   }
   return want;
 }

@@ -32,6 +32,7 @@ constexpr Duration kScanLag = 1s;  // the most that a scan may trail its speed
 constexpr Duration kInterruption = 10s;
 // A first picture is promised within 5 s, and until it comes no clock runs that would name a gap.
 constexpr Duration kLongestOpening = 4900ms;
+constexpr Duration kLateOpening = 3500ms;
 
 // An owner that is later than this was frozen, and what fell due meanwhile was never on a screen.
 constexpr Duration kFrozen = 2s;
@@ -331,6 +332,10 @@ void Playout::end_stall(Time now) {
 // The viewer has pressed nothing, and has no clock running that would name a gap.
 bool Playout::awaits_film() const {
   return phase_ == Phase::kWaiting || (phase_ == Phase::kHeld && !awaits_decoder());
+}
+
+bool Playout::opens_late(Time now) const {
+  return phase_ == Phase::kWaiting && expected_since_ && now >= *expected_since_ + kLateOpening;
 }
 
 Time Playout::interrupts_at() const {

@@ -67,6 +67,8 @@ class Playout {
   Time deadline() const;
 
   Phase phase() const { return phase_; }
+  // It has been admitted for most of the time in which a first picture is promised, and has none.
+  bool opens_late(Time now) const;
   bool in_gap() const { return gap_since_.has_value(); }
   bool stalled() const { return stall_until_.has_value(); }
   bool awaits_decoder() const { return full_since_.has_value(); }

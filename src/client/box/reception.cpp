@@ -50,6 +50,11 @@ void Reception::spoil(Piece piece) {
   lost_ = std::min(expected_, lost_ + arrival->in_order);
 }
 
+void Reception::forget_loss() {
+  recent_ = {};
+  expected_ = lost_ = holes_ = in_holes_ = 0;
+}
+
 Reception::Arrival& Reception::arrival_of(Time now, const wire::PacketHeader& header) {
   const Piece piece{header.block.track, header.block.index};
   const auto matches = [&](const Arrival& arrival) {

@@ -18,6 +18,8 @@ class Reception {
   void spoil(Piece piece);
   // One block may be damaged in a sound node's memory, and its crowd should not flee for that.
   bool keeps_spoiling() const { return std::ranges::count(recent_, true, &Arrival::spoilt) >= 2; }
+  // After a break in which the line may have changed.
+  void forget_loss();
   bool has_brought(Piece piece) const {
     return std::ranges::count(recent_, piece, &Arrival::piece) > 0;
   }

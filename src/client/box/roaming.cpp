@@ -116,12 +116,21 @@ bool Roaming::receive(Time now, Address from, const wire::Status& status) {
 }
 
 // If two nodes have sent parts of it, either may be at fault.
-void Roaming::note_damage(Piece piece) {
+void Roaming::note_damage(Time now, Piece piece) {
+  if (now < line_damaged_at_ + kCalm) {
+    line_damaged_at_ = now;
+    return;
+  }
   if (!trial_ || !trial_->candidate->reception().has_brought(piece)) {
     current_->blame_for(piece);
   } else if (!current_->reception().has_brought(piece)) {
     trial_->candidate->blame_for(piece);
   }
+  if (!current_->reception().keeps_spoiling()) return;
+  if (now >= left_damage_at_ + kCalm) return current_->ask_now();
+  // The damage has followed the box from another node, so it is the line's, and no move will help.
+  line_damaged_at_ = now;
+  current_->forget_loss();
 }
 
 void Roaming::advance(Time now, Condition condition) {
@@ -306,6 +315,7 @@ void Roaming::conclude(Time now, Verdict verdict) {
   if (verdict == Verdict::kMove) {
     if (is_home(current_->node())) home_.left(now);
     if (is_home(trial.candidate->node())) home_.returned(now);
+    if (current_->reception().keeps_spoiling()) left_damage_at_ = now;
     std::swap(current_, trial.candidate);
     current_->stop_polling();
   } else if (trial.cause == Cause::kHome) {

@@ -41,7 +41,8 @@ class Roaming {
   // False if the status is not from the node that, after it, serves the session.
   bool receive(Time now, Address from, const wire::Status& status);
   // The piece has failed its seal.
-  void note_damage(Piece piece);
+  void note_damage(Time now, Piece piece);
+  void forget_loss() { current_->forget_loss(); }
 
   void advance(Time now, Condition condition);
   Time deadline() const;
@@ -109,6 +110,9 @@ class Roaming {
   PeerRounds peers_;
   bool sent_round_ = false;
   bool peer_was_silent_ = false;  // and so is its own node
+
+  Time left_damage_at_ = Time::min();
+  Time line_damaged_at_ = Time::min();
 
   // Trials for want of film, and for a poor beacon, since the box was last long without trouble.
   int flights_ = 0;

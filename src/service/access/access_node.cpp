@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "service/access/beacon.h"
+#include "service/access/damage_reports.h"
 #include "service/access/desk.h"
 #include "service/access/gauges.h"
 #include "service/access/sessions.h"
@@ -161,7 +162,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         .feedback_datagrams = feedback_datagrams_ + tally.asks_answered,
         .sessions_refused = sessions_.refusals().total(),
         .troubles = joined({gauges_.troubles(), upstream_.troubles(), health_.troubles(now),
-                            flash_ ? flash_->troubles(now) : Troubles{},
+                            damage_.troubles(now), flash_ ? flash_->troubles(now) : Troubles{},
                             sessions_.refusals().troubles(now, directory_), desk_.troubles(now)}),
         .boxes = sessions_.figures(),
         .events = counters_};
@@ -278,6 +279,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     upstream_.review_beacons(now);
     if (!boxes_.knows_date(now)) upstream_.ask_date(now);
     health_.review(now, governor_.excuses_servers());
+    if (health_.finds_damage(now)) damage_.excuse();
     gauges_.review_intake(now, fetcher_.use(), health_.most_lose_film(), upstream_.intake());
     fetcher_.set_late(governor_.rations_asks());
     for (const auto& [server, address] : directory_.servers) {
@@ -319,6 +321,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         return desk_.save(now, caller, message.save(),
                           sessions().find(caller.claim.screen_id()) != nullptr);
       case wire::FromBox::kWant:
+        if (message.want().film_damaged()) hear_of_damage(now, caller, message.want());
         return sessions_.want(now, caller, message.want(), accepts(now, message.want()));
       case wire::FromBox::kCheckIn:
         return sessions_.check_in(now, caller, message.check_in());
@@ -330,6 +333,13 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         return hear_echo(now, caller, message.echo());
       default:
         ++counters_["box_message_malformed"];
+    }
+  }
+
+  void hear_of_damage(Time now, const auth::Caller& caller, const wire::Want& want) {
+    const Session* session = sessions_.table().find(caller, want.session());
+    if (session != nullptr && damage_.hear(now, caller.claim.subscriber, sessions_.size())) {
+      health_.suspect_holders_of(session->title);
     }
   }
 
@@ -387,6 +397,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   SynchBuffer buffer_;
   std::optional<flash::Tier> flash_;
   ServerHealth health_;
+  DamageReports damage_;
   Fetcher fetcher_;
   Supply supply_;
   Boxes boxes_;  // its doorways outlast the sender, which stops their threads

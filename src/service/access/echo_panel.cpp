@@ -16,6 +16,7 @@ constexpr int kAfterHush = transport::UsualDelay::kFewestSamples + 1;
 constexpr Duration kAskEachEvery = 400ms;
 constexpr Duration kBeforeFilm = 5ms;  // goes on after a hush
 constexpr int kFasterWhenAlert = 8;
+constexpr int kSparedInARow = 2;
 
 }  // namespace
 
@@ -55,6 +56,14 @@ std::size_t EchoPanel::witnesses() const {
   return households.size() < kQuorum ? households.size() : members_.size();
 }
 
+bool EchoPanel::some_are_spared() const {
+  std::set<SubscriberId> households;
+  for (const Member& member : members_) {
+    if (member.spared == kSparedInARow) households.insert(member.household);
+  }
+  return households.size() >= 2;
+}
+
 std::size_t EchoPanel::seats_of(SharedLine line) const {
   return std::ranges::count(members_, line, &Member::line);
 }
@@ -82,7 +91,9 @@ void EchoPanel::hear(Time now, ViewerId viewer, const wire::Echo& echo) {
   // The difference of the two clocks is in it, and so in the usual delay too.
   const Duration delay = Time(Duration(echo.arrived_ns())) - sent_at;
   if (sent_at < all_asked_at_ || sent_at > all_asked_by_) {
-    return meter_.hear_echo(now, sent_at, delay, member->delay);
+    const bool is_spared = meter_.hear_echo(now, sent_at, delay, member->delay);
+    member->spared = is_spared ? std::min(member->spared + 1, kSparedInARow) : 0;
+    return;
   }
   member->hushed.learn(now, delay);
   const std::optional<Duration> hushed = member->hushed.excess(delay);

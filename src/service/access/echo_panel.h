@@ -31,6 +31,8 @@ class EchoPanel {
 
   // Under the quorum if they are of too few households, or all in one service group.
   std::size_t witnesses() const;
+  // A full link delays every box. If two households keep escaping, the queue is further out.
+  bool some_are_spared() const;
 
  private:
   using SharedLine = std::pair<const ServiceGroup*, std::uint32_t>;  // a group, or else an address
@@ -42,6 +44,7 @@ class EchoPanel {
     transport::UsualDelay delay;
     int owed = 0;                  // answers
     transport::UsualDelay hushed;  // by the answers after the latest hush
+    int spared = 0;                // echoes in a row that were prompt while most were late
   };
 
   Member enlist(const Session& session);

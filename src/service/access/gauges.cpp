@@ -89,6 +89,7 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   panel_.recruit();
   if (lag > kHoldUp) intake_.note_hold_up(now);
   transport::LinkMeter::Use use = sender_.link_use();
+  use.some_are_spared = panel_.some_are_spared();
   use.viewers_wait = link_.finding() && policy_.figures(now).waiting_controls > 0;
   transport::LinkMeter::Orders orders = link_.advance(now, use, panel_.witnesses());
   cpu_.note_lag(std::max(lag, sender_.lateness(now)));

@@ -109,6 +109,11 @@ bool ServerHealth::most_lose_film() const {
   return losing > sound && (losing > 1 || links_.count_up() == 1);
 }
 
+bool ServerHealth::finds_damage(Time now) const {
+  return std::ranges::any_of(records_,
+                             [now](const auto& each) { return each.second.damages(now); });
+}
+
 void ServerHealth::distrust(Time now, ServerId server, Record& record) {
   if (now < record.act_at_) return;
   record.act_at_ = now + kActAgain;
@@ -151,8 +156,7 @@ Troubles ServerHealth::troubles(Time now) const {
   std::vector<std::uint32_t> lossy;
   for (const auto& [server, record] : records_) {
     const bool lasts = record.distrusted_since_ <= now - kWorthTelling;
-    const bool damages = now < record.damaged_at_ + kTroubleLingers;
-    if ((lasts || damages) && links_.is_up(raw(server))) lossy.push_back(raw(server));
+    if ((lasts || record.damages(now)) && links_.is_up(raw(server))) lossy.push_back(raw(server));
   }
   if (lossy.empty()) return {};
   return {{"server_lossy",

@@ -40,6 +40,7 @@ class ServerHealth {
     friend class ServerHealth;
 
     bool is_trusted() const { return distrusted_since_ == kNever; }
+    bool damages(Time now) const { return now < damaged_at_ + kTroubleLingers; }
     void fade(double part);
     // As a multiple of what is tolerated.
     double harm() const;
@@ -73,6 +74,7 @@ class ServerHealth {
   void review(Time now, bool late);
   // Of those in use, so that the fault is likely on the node's own link.
   bool most_lose_film() const;
+  bool finds_damage(Time now) const;  // lately, in any server's film
   Troubles troubles(Time now) const;
 
  private:

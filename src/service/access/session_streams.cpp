@@ -98,6 +98,7 @@ bool SessionStreams::describe(Time now, const Session& session, wire::Status& st
   status.set_full(policy_.crowded_out(session.viewer));
   *status.mutable_line() = record_of(receiver.losses);
   status.set_slow(sender_.gains_slowly(now, sharing::rider_of(session.viewer)));
+  status.set_link_narrow(sender_.has_narrow_link());
   status.set_groups_version(receiver.version());
   for (const Address group : receiver.groups()) put_location(group, *status.add_groups());
   return receiver.has_seen(receiver.version());

@@ -107,16 +107,17 @@ std::optional<Rate> LinkMeter::finding() const {
 }
 
 // A queue that padding or a load has made must not come to be taken for usual.
-void LinkMeter::hear_echo(Time now, Time sent_at, Duration delay, UsualDelay& usual) {
+bool LinkMeter::hear_echo(Time now, Time sent_at, Duration delay, UsualDelay& usual) {
   usual.forget_if_far(delay);
   const std::optional<Duration> excess = usual.excess(delay);
   if (stage_ == Stage::kWatching && !is_losing()) usual.learn(now, delay);
-  if (!excess || sent_at < since_) return;
+  if (!excess || sent_at < since_) return false;
   ++echoes_;
   if (score_ == 0) first_late_ = sent_at;
   if (excess > kLate) last_late_ = sent_at;
   score_ = std::clamp(score_ + (excess > kLate ? 1 : -2), 0, 2 * alarm_);
   if (excess > kLate) queue_ += (std::min(*excess, kLongestSilence) - queue_) / 8;
+  return excess <= kLate && score_ > 0;
 }
 
 bool LinkMeter::is_alert() const {
@@ -132,9 +133,10 @@ LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witne
   alarmed_since_ = is_alarmed() ? std::min(alarmed_since_, now) : kNever;
   if (is_alarmed() && (stage_ == Stage::kPadding || is_losing())) confirmed_at_ = now;
   let_lapse(now);
+  look_for_policer(now, witnesses);
   is_narrow() ? weigh_proofs(now) : weigh_trials_ahead(now);
   const bool pads = stage_ == Stage::kPadding && trial_ > sending_;
-  const bool full = is_full(now) && (is_narrow() || witnesses >= quorum_);
+  const bool full = is_full(now) && (is_narrow() || (witnesses >= quorum_ && !use.some_are_spared));
   if (!pads && (full || is_still_overrun(now))) {
     cut(now);
   } else if (stage_ == Stage::kPadding) {
@@ -145,10 +147,11 @@ LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witne
     watch(now, witnesses);
   }
   return {.capacity = capacity_,
-          .padding = stage_ == Stage::kPadding ? trial_ : Rate{},
+          .padding = stage_ == Stage::kPadding ? trial_ : policer_.padding(),
           // A silence that is over would still keep a late node from making up what it has missed.
           .silent_until = since_ > now ? since_ : Time{},
-          .congested = now < congested_until_};
+          .congested = now < congested_until_,
+          .narrow = is_narrow()};
 }
 
 void LinkMeter::smooth(Time now, const Use& use) {
@@ -196,6 +199,17 @@ bool LinkMeter::is_still_overrun(Time now) const {
   return is_narrow() && is_losing_much() && std::max(losing_since_, since_) <= now - kLongestStage;
 }
 
+void LinkMeter::look_for_policer(Time now, std::size_t witnesses) {
+  const Rate most = is_narrow() || witnesses < crowd_ ? Rate{} : budget_;
+  const auto found = policer_.advance(now, {use_.sent, use_.padding, use_.lost}, most);
+  if (!found || is_narrow()) return;
+  cut(now);
+  confirmed_at_ = now;
+  proved_ = capacity_ = std::min(capacity_, std::max(kOneStream, kCut * found->carries));
+  // What the link has dropped meanwhile was taken for the lines' loss.
+  usual_loss_ = resting_loss_ = calm_loss_ = found->line_loss;
+}
+
 // A finding may have been wrong, and one that no trial can check must not stand for ever.
 void LinkMeter::let_lapse(Time now) {
   if (!is_narrow() || now < confirmed_at_ + kLapse) return;
@@ -222,11 +236,22 @@ void LinkMeter::watch(Time now, std::size_t witnesses) {
   if (now > hushed_until_ + kTryAgain && hush(now)) return;
   // A link that carries what it could not before has changed, and is most likely whole again.
   // But a leap that fails can stall somebody, so it is only for the sake of those who wait.
-  leaps_ = is_narrow() && use_.viewers_wait && passed() > failed_at_;
-  if (leaps_) proofs_.clear();
+  leaps_ = is_narrow() && use_.viewers_wait && (passed() > failed_at_ || is_leap_due(now));
+  if (leaps_) {
+    proofs_.clear();
+    leapt_at_ = now;
+  }
   began_calm_ = kAhead * lost_ <= tolerated_loss() * sending_;
   trial_ = leaps_ ? enough() : std::min(budget_, next_trial(peaks));
   enter(now, Stage::kPadding);
+}
+
+// Small trials of a link that carries little are a few packets each, and fail by chance. Most
+// viewers then have no picture to lose, so the whole is tried now and then, whatever those trials
+// say.
+bool LinkMeter::is_leap_due(Time now) const {
+  return capacity_ < kDeepCut * found_with_ &&
+         now >= std::max(leapt_at_, found_at_) + kTryNarrowAgain;
 }
 
 Rate LinkMeter::next_trial(Rate peaks) const {

@@ -6,6 +6,7 @@
 
 #include "base/core/trouble.h"
 #include "base/core/units.h"
+#include "protocol/transport/measure/policer_probe.h"
 
 namespace kvod::transport {
 
@@ -45,8 +46,9 @@ class LinkMeter {
     std::uint64_t crowded = 0;  // times that its own messages overfilled a link of full width
     // Of `asked`: no whole block, which may only be late, and a group's packet only once.
     ByteCount lost;
-    ByteCount packet;           // the film in one
-    bool viewers_wait = false;  // for a stream, just now
+    ByteCount packet;              // the film in one
+    bool viewers_wait = false;     // for a stream, just now
+    bool some_are_spared = false;  // the delay that the other witnesses have
 
     ByteCount total() const { return sent + padding; }
   };
@@ -56,6 +58,7 @@ class LinkMeter {
     Rate padding;            // the total to make up, if any
     Time silent_until;       // so that the link's queue empties
     bool congested = false;  // losses are the link's fault, and say nothing of the lines
+    bool narrow = false;
   };
 
   // It takes the echoes of a `quorum` to find the link narrow, for fewer may have narrow lines.
@@ -72,7 +75,8 @@ class LinkMeter {
   // echoes that are sent then show the usual delay.
   Time hushed_until() const { return hushed_until_; }
   void allow_hushing() { may_hush_ = true; }
-  void hear_echo(Time now, Time sent_at, Duration delay, UsualDelay& usual);
+  // True if the echo is prompt, though most are late.
+  bool hear_echo(Time now, Time sent_at, Duration delay, UsualDelay& usual);
   // Every 50 ms or so. `witnesses`: how many receivers send echoes.
   Orders advance(Time now, const Use& use, std::size_t witnesses);
 
@@ -92,6 +96,7 @@ class LinkMeter {
 
   void smooth(Time now, const Use& use);
   void watch(Time now, std::size_t witnesses);
+  void look_for_policer(Time now, std::size_t witnesses);
   void pad(Time now);
   bool note_proof(Time now);
   void weigh_proofs(Time now);
@@ -112,6 +117,7 @@ class LinkMeter {
   bool is_full(Time now) const;
   bool is_still_overrun(Time now) const;
   Rate passed() const { return proofs_.empty() ? proved_ : proofs_.back().streams; }
+  bool is_leap_due(Time now) const;
   Rate next_trial(Rate peaks) const;
   Rate enough() const;
   void let_lapse(Time now);
@@ -132,9 +138,12 @@ class LinkMeter {
   int losing_trials_ = 0;           // in a row
   int strikes_ = 0;                 // trials in a row that brought a delay which went with them
 
+  PolicerProbe policer_;
+
   Stage stage_ = Stage::kWatching;
   Time since_;  // older echoes say nothing of this stage
   Time try_at_;
+  Time leapt_at_;
   Time congested_until_;
   Time found_at_;      // narrow
   Time confirmed_at_;  // when delay last came with loss, or with padding

@@ -123,23 +123,22 @@ TEST(LinkMeter, FindsALinkThatHasOnlyEverDropped) {
   EXPECT_THAT(link.capacity(), AllOf(Ge(420), Le(500)));
 }
 
-// An open bug. A trial ahead of the load needs a calm link to compare with.
-TEST(LinkMeter, ExpectedToFailFindsALinkThatBeginsToDropUnderItsLoad) {
+TEST(LinkMeter, FindsALinkThatBeginsToDropUnderItsLoad) {
   Link link;
   link.queues = false;
   link.run(10s);
   link.carries = 300;
   link.run(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.capacity(), 300), "capacity");
+  EXPECT_LE(link.capacity(), 300);
 }
 
-TEST(LinkMeter, ExpectedToFailFindsAPolicerThatARushPasses) {
+TEST(LinkMeter, FindsAPolicerThatARushPasses) {
   Link link;
   link.queues = false;
   link.carries = 500;
   for (link.wanted = 10; link.wanted < 700; link.wanted += 40) link.run(100ms);
   link.run(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(link.capacity(), 500), "capacity");
+  EXPECT_LE(link.capacity(), 500);
 }
 
 TEST(LinkMeter, ExpectedToFailFindsAPolicerWhoseBucketHidesATrial) {

@@ -202,6 +202,7 @@ LinkMeter::Use Sender::link_use() const {
 
 void Sender::follow(const LinkMeter::Orders& orders) {
   congested_ = orders.congested;
+  narrow_ = orders.narrow;
   shares_.follow(orders);
 }
 

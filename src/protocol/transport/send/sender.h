@@ -67,6 +67,7 @@ class Sender final : public sharing::Streams {
   LinkMeter::Use link_use() const;
   void leave_room(Time now, double bytes) { shares_.leave_room(now, bytes); }
   void follow(const LinkMeter::Orders& orders);
+  bool has_narrow_link() const { return narrow_; }
   // While there is too little processor time for all the film, it goes by its worth, and a server
   // drops what has missed its picture.
   void ration(bool rationed) { shares_.ration(rationed); }
@@ -146,6 +147,7 @@ class Sender final : public sharing::Streams {
   ByteCount asked_;
   ByteCount lost_;
   bool congested_ = false;
+  bool narrow_ = false;
   TimerWheel<Stream> ticks_;
   absl::node_hash_map<TitleId, Running> by_title_;
   absl::node_hash_map<ReceiverId, Client> clients_;
