@@ -8,6 +8,6 @@
 
 **Fix.** If the feed's clock has moved by over a second, the decoder starts empty, and the slates last until a key frame. With no timestamp, the count of packets decides.
 
-**What it leaves,** by reading. If the dropout is within a picture and the count fits by chance, as one in sixteen does, the break still passes for a delay.
+If the dropout is within a picture, the count fits by chance one time in sixteen, and that picture seems to go on. So it waits for the next one, whose clock decides.
 
-**Test.** `AFeed.ThatDropsOutAnywhereShowsNoEarlierPictureAfterItsSlates`.
+**Tests.** `AFeed.ThatDropsOutAnywhere*`, `AFeed.ThatDropsOutWithinAPicture*`.

@@ -76,6 +76,21 @@ TEST_P(AFeed, ThatDropsOutAnywhereShowsNoEarlierPictureAfterItsSlates) {
   }
 }
 
+TEST_P(AFeed, ThatDropsOutWithinAPictureShowsItNoMoreThoughTheCountFits) {
+  Feed feed = in_packets(grainy_feed(GetParam()));
+  const auto goes_on = [](const Burst& packet) {
+    return pid_of(packet.bytes) == kPicturePid && !ts::begins_unit(packet.bytes);
+  };
+  const auto first_lost = std::find_if(find_picture(feed, 62), feed.end(), goes_on);
+  feed.erase(first_lost,
+             std::find_if(find_picture(feed, 146), feed.end(), [&](const Burst& packet) {
+               return goes_on(packet) && packet.bytes[3] % 16 == first_lost->bytes[3] % 16;
+             }));
+  const std::vector<int> pictures = record({feed}, kLength).pictures;
+  EXPECT_THAT(std::vector(pictures.begin() + 100, pictures.end()),
+              testing::Each(testing::AnyOf(kSlate, testing::Ge(146))));
+}
+
 TEST_P(AFeed, WhoseClockJumpsGoesOnInStep) {
   for (const Seconds jump : {3600.0, 5.0, -2.0, -3600.0}) {
     SCOPED_TRACE(jump);

@@ -97,6 +97,13 @@ PictureReel::Sent* PictureReel::find_sent(std::int64_t number) {
 
 bool PictureReel::decode_one() {
   if (waiting_.empty()) return false;
+  // After a dropout, the count of packets may fit by chance, so that another picture's end passes
+  // for the rest of the one that was cut short. Only the next picture shows that.
+  const std::deque<FeedPacket>& next = waiting_.packets();
+  if (!decoder_ && next[0].coded && find_part_of(next[0]) != sent_.end()) {
+    if (next.size() == 1) return false;
+    if (next[1].coded && is_cut_off_from(next[0], next[1])) waiting_.pop();
+  }
   FeedPacket packet = waiting_.pop();
   if (!packet.coded || packet.codec != codec_ || packet.begins_afresh) flush();
   if (!packet.coded) return true;
@@ -108,15 +115,19 @@ bool PictureReel::decode_one() {
   return true;
 }
 
+std::deque<PictureReel::Sent>::iterator PictureReel::find_part_of(const FeedPacket& whole) {
+  return std::ranges::find_if(sent_, [&](const Sent& sent) {
+    return sent.packet.provisional && is_repeated_by(*sent.packet.coded, *whole.coded);
+  });
+}
+
 // The feed may have been only late. Then its pictures refer to those before the break, some of them
 // are shown before those, and the first may be the whole of one that was cut short.
 void PictureReel::resume_with(const FeedPacket& packet) {
   if (std::exchange(codec_, packet.codec) != packet.codec || packet.begins_afresh) sent_.clear();
   // A decoder would make the pictures up to the next key frame out of those before the dropout.
   if (!sent_.empty() && is_cut_off_from(sent_.back().packet, packet)) sent_.clear();
-  const auto repeated = std::ranges::find_if(sent_, [&](const Sent& sent) {
-    return sent.packet.provisional && is_repeated_by(*sent.packet.coded, *packet.coded);
-  });
+  const auto repeated = find_part_of(packet);
   const bool goes_on = !sent_.empty() && packet.loss == Loss::kNone && !is_key(packet);
   if (repeated != sent_.end() || goes_on) take_back_provisional();
   if (repeated != sent_.end()) packets_ = repeated->number;

@@ -35,6 +35,7 @@ class PictureReel {
   };
 
   bool decode_one();
+  std::deque<Sent>::iterator find_part_of(const FeedPacket& whole);
   void resume_with(const FeedPacket& packet);
   void take_back_provisional();
   void remember(FeedPacket packet);
