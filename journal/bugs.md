@@ -446,6 +446,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [An overload fed itself](bug-overload-feeds-itself.md)
 - [A slow spell still kept servers and crowds down](bug-slow-spell-keeps-a-cluster-down.md)
 - [Late boxes and late scans broke `silence` and `order`](bug-late-boxes-broke-silence-and-order.md)
+- [Nodes could not tell who filled their cores](bug-nodes-misjudged-shared-cores.md)
 - [The page acted on an old description of its film](bug-page-acted-on-an-old-description.md)
 - [A paused box lost its grant's extension](bug-paused-box-lost-its-extension.md)
 - [A programme took the format of the one before it](bug-programme-took-the-format-of-the-one-before.md)

@@ -5,8 +5,20 @@
 #include <vector>
 
 namespace kvod::io {
+namespace {
 
-double StrainMeter::read(Time now, Threads threads, std::size_t cores) {
+// A process that runs for less than this share of one core has little work.
+constexpr double kLittleWork = 0.25;
+// A cluster that fills less of its cores than this waits mostly for strangers.
+constexpr double kMostlyStrangers = 0.5;
+
+// A thread waits for strangers each time that it wakes, and then does all that has gathered. More
+// viewers do not lengthen such waits, so they count only once the thread has little sleep left.
+double wait_among_strangers(double wait) { return std::max(0.0, 2 * wait - 1); }
+
+}  // namespace
+
+double StrainMeter::read(Time now, Threads threads, std::size_t cores, double cores_used) {
   // A process that hardly runs would wait as long with less to do.
   constexpr int kMostWaitsPerRun = 5;
   // On shared cores, waiting hardly grows until they are nearly full. A thread that waits for a
@@ -25,8 +37,12 @@ double StrainMeter::read(Time now, Threads threads, std::size_t cores) {
   const Seconds elapsed = to_seconds(now - std::exchange(read_at_, now));
   // Threads that take turns on few cores can fill them, and yet seldom wait for each other.
   double most = to_seconds(in_all) / elapsed / static_cast<double>(cores);
+  const bool among_strangers =
+      to_seconds(in_all) < kLittleWork * elapsed && cores_used < kMostlyStrangers;
   for (const auto& [running, waiting] : spent) {
-    const double wait = to_seconds(std::min(waiting, kMostWaitsPerRun * in_all)) / elapsed;
+    const double waited = to_seconds(waiting) / elapsed;
+    const double wait = std::min(among_strangers ? wait_among_strangers(waited) : waited,
+                                 kMostWaitsPerRun * to_seconds(in_all) / elapsed);
     const double extra = kExtraForLongWaits * std::max(0.0, wait - kLongWait);
     most = std::max(most, to_seconds(running) / elapsed + wait + extra);
   }

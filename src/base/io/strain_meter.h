@@ -10,8 +10,9 @@ class StrainMeter {
  public:
   using Threads = std::map<std::string, os::ThreadTimes>;
 
-  // Since the last call. `cores`: how many the process may run on.
-  double read(Time now, Threads threads, std::size_t cores);
+  // Since the last call. `cores`: how many the process may run on. `cores_used`: the share of them
+  // that its whole cluster fills.
+  double read(Time now, Threads threads, std::size_t cores, double cores_used);
 
  private:
   Threads last_;

@@ -7,10 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-double strain_of(os::ThreadTimes loop, os::ThreadTimes worker, std::size_t cores = 4) {
+double strain_of(os::ThreadTimes loop, os::ThreadTimes worker, std::size_t cores = 4,
+                 double cores_used = 0.9) {
   StrainMeter meter;
-  meter.read(Time{10s}, {{"1", {}}, {"2", {}}}, cores);
-  return meter.read(Time{11s}, {{"1", loop}, {"2", worker}}, cores);
+  meter.read(Time{10s}, {{"1", {}}, {"2", {}}}, cores, cores_used);
+  return meter.read(Time{11s}, {{"1", loop}, {"2", worker}}, cores, cores_used);
 }
 
 TEST(StrainMeter, ReadsTheBusiestThreadWithItsWaits) {
@@ -21,6 +22,12 @@ TEST(StrainMeter, ReadsTheBusiestThreadWithItsWaits) {
 TEST(StrainMeter, TakesLongWaitsForCoresThatAreNearlyFull) {
   EXPECT_DOUBLE_EQ(strain_of({100ms, 400ms}, {100ms, 300ms}), 0.8);
   EXPECT_DOUBLE_EQ(strain_of({100ms, 800ms}, {100ms, 300ms}), 1);
+}
+
+TEST(StrainMeter, TakesNoAccountOfASmallProcessesWaitsForStrangersWhileItStillSleeps) {
+  EXPECT_DOUBLE_EQ(strain_of({100ms, 450ms}, {20ms, 150ms}, 4, 0.2), 0.1);
+  EXPECT_DOUBLE_EQ(strain_of({100ms, 850ms}, {20ms, 150ms}, 4, 0.2), 1);
+  EXPECT_DOUBLE_EQ(strain_of({400ms, 200ms}, {20ms, 150ms}, 4, 0.2), 0.6) << "it has much work";
 }
 
 TEST(StrainMeter, AddsUpThreadsThatShareACore) {

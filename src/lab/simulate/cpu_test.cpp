@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "lab/report/report_json.h"
 #include "lab/simulate/simulate.h"
@@ -102,17 +103,37 @@ TEST_F(FiniteCpus, ASlowServerRefusesWhatItCouldNotSend) {
   EXPECT_EQ(after_.back().gap_frames, 0);
 }
 
-// These have too few streams to take themselves for short of time.
-TEST_F(FiniteCpus, ExpectedToFailNearlyFullServersRecoverSoonAfterASlowSpell) {
-  for (const char* server : {"server:0", "server:1", "server:2"}) {
-    faults_ +=
-        fmt::format("{{ at_s = 20, target = '{}', kind = 'slow-cpu', speed = 0.03 }},", server);
-    strike(server, "kind = 'slow-cpu', speed = 0.005, for_s = 5");
+// Fifty streams nearly fill each one's processor.
+class SmallFiniteCpus : public FiniteCpus {
+ protected:
+  SmallFiniteCpus() {
+    for (const char* server : {"server:0", "server:1", "server:2"}) {
+      faults_ +=
+          fmt::format("{{ at_s = 20, target = '{}', kind = 'slow-cpu', speed = 0.03 }},", server);
+      strike(server, "kind = 'slow-cpu', speed = 0.005, for_s = 5");
+    }
   }
-  run({"cluster.access_nodes=1", "cluster.cpu_speed=0.2", "audience.0.viewers=150"});
-  ASSERT_EQ(after_[25].gap_frames, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(after_.back().gap_frames, after_[30 + 15].gap_frames),
-                          "gap_frames");
+
+  auto recover() {
+    return [this](int seed) {
+      run({fmt::format("seed={}", seed), "cluster.access_nodes=1", "cluster.cpu_speed=0.2",
+           "audience.0.viewers=150"});
+      EXPECT_EQ(after_[25].gap_frames, 0);
+      return after_.back().gap_frames == after_[30 + 15].gap_frames;
+    };
+  }
+
+  static constexpr auto kSeeds = std::views::iota(1, 17);
+};
+
+// About half of all seeds do, and a tenth if such servers never take themselves for short of time.
+TEST_F(SmallFiniteCpus, NearlyFullServersOftenRecoverSoonAfterASlowSpell) {
+  EXPECT_GE(std::ranges::count_if(kSeeds, recover()), 4);
+}
+
+TEST_F(SmallFiniteCpus, ExpectedToFailNearlyFullServersAlwaysRecoverSoonAfterASlowSpell) {
+  const bool always = std::ranges::all_of(kSeeds, recover());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always), "always");
 }
 
 // Each server has a crowd of streams, and little time to spare.

@@ -162,6 +162,7 @@ class AccessService final : public Service {
     findings_.keep(now, node_.findings());
     if (status_.sessions >= kSessionsWorthHugePages) io::use_huge_pages_for_heap();
   }
+  void note_cores_used(double share) override { node_.note_cores_used(share); }
   Seconds buffered() const override { return to_stream_seconds(node_.buffered()); }
   std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
 

@@ -33,6 +33,8 @@ class Service {
   virtual bool hears_peer(AccessId, Time) const { return false; }
   // The share of the time since the last call that the busiest thread ran or waited to.
   virtual void note_strain(Time /*now*/, double /*share*/) {}
+  // The share of its cores that its cluster has filled in about the last second.
+  virtual void note_cores_used(double /*share*/) {}
 
   // Holds at least `trouble` (why it cannot serve; null if it can), `draining` and `drained`.
   virtual Json status(Time now) const = 0;

@@ -23,6 +23,7 @@ using cluster::Role;
 
 constexpr Duration kTick = 20ms;
 constexpr Duration kWeighEvery = 100ms;
+constexpr Duration kWeighCoresEvery = 1s;
 // Half of what one can read. Workers beyond the need only add wake-ups.
 constexpr double kKbpsPerReader = 16e6;
 constexpr double kKbpsWorthAPool = 1e5;
@@ -128,10 +129,17 @@ void Shell::run(Service& service) {
   tick.set(started_);
   os::ThreadClocks clocks;
   io::Timer weigh(loop_, [&](Time now) {
-    service.note_strain(now, strain_.read(now, clocks.read(now), io::count_cores()));
+    service.note_strain(now,
+                        strain_.read(now, clocks.read(now), io::count_cores(), cores_.share()));
     weigh.set(now + kWeighEvery);
   });
   weigh.set(started_);
+  os::SiblingClocks siblings;
+  io::Timer weigh_cores(loop_, [&](Time now) {
+    service.note_cores_used(cores_.read(now, siblings.read(), io::count_cores()));
+    weigh_cores.set(now + kWeighCoresEvery);
+  });
+  weigh_cores.set(started_);
   const io::StopSignals signals(loop_, [this](Time) { loop_.stop(); });
   const AdminServer admin(
       node.second_address(), keys,

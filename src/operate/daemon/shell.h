@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/io/block_pool.h"
+#include "base/io/core_meter.h"
 #include "base/io/lane_threads.h"
 #include "base/io/strain_meter.h"
 #include "base/io/udp.h"
@@ -53,6 +54,7 @@ class Shell {
   double streams_sent_ = 0;  // over the last whole second
   Seconds merging_ = 0;
   io::StrainMeter strain_;
+  io::CoreMeter cores_;
   NetworkTroubles network_troubles_;
   store::Reachability store_reachability_{store};
   TroubleLog trouble_log_;

@@ -429,6 +429,8 @@ void AccessNode::receive_packets(Time now, Address from, const wire::Packets& pa
   state_->receive(now, from, packets);
 }
 void AccessNode::overwhelmed(Time /*now*/) { state_->overwhelmed(); }
+void AccessNode::note_cores_used(double share) { state_->gauges().note_cores_used(share); }
+
 void AccessNode::note_strain(Time now, double share) { state_->gauges().note_strain(now, share); }
 void AccessNode::advance(Time now) { state_->advance(now); }
 Time AccessNode::deadline() const { return state_->deadline(); }

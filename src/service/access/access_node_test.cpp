@@ -64,6 +64,22 @@ TEST_F(StrainedNode, TakesNoNewcomerBeforeItIsLateUnlessItsViewersAreFew) {
   EXPECT_EQ(cluster.viewer(104, 100).status.granted(), 1) << "with time to spare it opens soon";
 }
 
+TEST_F(StrainedNode, TakesNoNewcomerWhileItsClusterFillsItsCores) {
+  const auto fill = [this](double share, int seconds) {
+    for (; seconds > 0; --seconds, cluster.run(1s)) cluster.node->note_cores_used(share);
+  };
+  for (std::uint64_t subscriber = 1; subscriber <= 100; ++subscriber) {
+    cluster.viewer(subscriber, 100, 20ms);
+  }
+  fill(0.8, 6);
+  fill(1, 1);
+  EXPECT_EQ(cluster.viewer(101, 100).status.granted(), 1) << "one full second is a hiccup";
+  fill(1, 4);
+  EXPECT_EQ(cluster.viewer(102, 100).status.refusal(), "the service is busy");
+  fill(0.8, 2);
+  EXPECT_EQ(cluster.viewer(103, 100).status.granted(), 1);
+}
+
 TEST_F(Node, NeighborsComeToShareOneMulticast) {
   const Box& first = viewer(1, 100);
   const Box& second = viewer(2, 100);

@@ -29,6 +29,7 @@ class Gauges {
   void review_intake(Time now, const transport::IntakeMeter::Use& use, bool most_lose_film,
                      IntakeShares& shares);
   void note_strain(Time now, double strain);
+  void note_cores_used(double share) { governor_.note_cores_used(share); }
   EchoPanel& panel() { return panel_; }
   const EchoPanel& panel() const { return panel_; }
 

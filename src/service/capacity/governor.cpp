@@ -21,6 +21,9 @@ constexpr int kCatchUpInPauses = 2;
 constexpr Duration kTimeToLeave = 1s;
 // If all were held up together, their links have said so by then.
 constexpr Duration kTimeToHearOthers = 600ms;
+// Newcomers leave the rest of the cores to a storm, to a failure, and to catching up.
+constexpr double kMostOfTheCores = 0.875;
+constexpr double kSecondsInTheMean = 3;
 
 }  // namespace
 
@@ -49,6 +52,15 @@ void Governor::compare(Time now, const Neighbors& neighbors) {
   const bool straggles = is_short_of_time() && neighbors.peers_have_time && neighbors.late_alone;
   straggles_since_ = straggles ? std::min(straggles_since_, now) : kNever;
   if (straggles_since_ <= now - kTimeToHearOthers) aside_until_ = now + kTimeToLeave;
+}
+
+void Governor::note_cores_used(double share) {
+  cores_used_ += (share - cores_used_) / kSecondsInTheMean;
+}
+
+bool Governor::admits_newcomers() const {
+  return admits_homecomings() && !neighbors_.fully_booked &&
+         (!signs_.crowd || cores_used_ <= kMostOfTheCores);
 }
 
 void Governor::stood_still(Time now, Duration pause) {

@@ -41,6 +41,8 @@ class Governor {
   void review(Time now, const Signs& signs);
   // Follows each review.
   void compare(Time now, const Neighbors& neighbors);
+  // About once a second: the share of the node's cores that its whole cluster has filled.
+  void note_cores_used(double share);
   // The process has stood still for so long, and those whom it serves have waited for it.
   void stood_still(Time now, Duration pause);
 
@@ -57,7 +59,7 @@ class Governor {
   bool peers_are_short_too() const { return is_short_of_time() && !neighbors_.peers_have_time; }
 
   bool admits_homecomings() const { return pace_ != Pace::kOverloaded; }
-  bool admits_newcomers() const { return admits_homecomings() && !neighbors_.fully_booked; }
+  bool admits_newcomers() const;
   // Controls wait, with their pictures playing, and begin one at a time.
   bool holds_starts() const { return signs_.late && signs_.spent; }
   // Not all film can be sent, so the sender chooses that which will be of most use.
@@ -84,7 +86,8 @@ class Governor {
   Pace pace_ = Pace::kPunctual;
   Signs signs_;
   Neighbors neighbors_;
-  Duration short_for_{};  // grows while the node is late or strained, and shrinks otherwise
+  Duration short_for_{};   // grows while the node is late or strained, and shrinks otherwise
+  double cores_used_ = 0;  // the mean of the last few seconds
   Time catches_up_until_ = Time::min();
   Time straggles_since_ = kNever;
   Time aside_until_{};

@@ -39,7 +39,7 @@ void Gauges::note_strain(Time now, double strain) {
 
 void Gauges::govern(Time now, Duration lag) {
   const Rate lasting = policy_.load().lasting;
-  const bool crowd = streams_in(lasting) >= transport::CpuMeter::kCrowd;
+  const bool crowd = streams_in(lasting) >= transport::CpuMeter::kCrowd || processors_.is_spent();
   // A long turn of a server that is overloaded already is no standstill, and nobody has waited.
   if (crowd && lag >= to_duration(sharing::kLead) && !governor_.rations_film(now)) {
     governor_.stood_still(now, lag);
@@ -49,7 +49,7 @@ void Gauges::govern(Time now, Duration lag) {
                          .late = cpu_.is_late(),
                          .limited = cpu_.is_limited(),
                          .strained = processors_.is_strained(),
-                         .spent = crowd && processors_.is_spent(),
+                         .spent = processors_.is_spent(),
                          .misses_pictures = sender_.arrears().misses_pictures(now)});
   // If another server fails, this one takes its part of that one's streams.
   const auto servers = static_cast<double>(directory_.servers.size());
@@ -76,6 +76,7 @@ void Gauges::advance(Time now, Duration lag, const transport::Links& links) {
                 .free = policy_.unbooked(),
                 .crowd = streams_in(load.reserved),
                 .peers_have_time = peers_have_time,
+                .strains_it = processors_.is_spent(),
                 .may_grow = may_grow});
   }
   govern(now, lag);

@@ -23,6 +23,7 @@ class Gauges {
   void echoed(Time now, transport::Links::PeerId node, const transport::Link::Echo& echo);
   void forget(transport::Links::PeerId node) { delays_.erase(node); }
   void note_strain(Time now, double strain);
+  void note_cores_used(double share) { governor_.note_cores_used(share); }
   // `lag`: how long after its time this call has come.
   void advance(Time now, Duration lag, const transport::Links& links);
 

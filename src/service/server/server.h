@@ -57,6 +57,8 @@ class Server final : public wire::Endpoint {
   void undrain();
   // The share of the time since the last call for which the busiest thread ran or waited to.
   void note_strain(Time now, double share);
+  // About once a second: the share of its cores that its cluster has filled.
+  void note_cores_used(double share);
 
   void set_budget(Rate streams);
 
