@@ -206,6 +206,8 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [Play did not end a line's rest](bug-play-did-not-end-a-rest.md)
 - [A viewing that played in an outage was taken for unplayed](bug-played-viewing-lapsed-after-an-outage.md)
 - [A change of film skipped admission, and a switch gave away the room of silent boxes](bug-room-was-not-held-for-one-viewing.md)
+- [A hung read kept a server out after its disk was well](bug-a-hung-read-outlasts-its-disks-fault.md)
+- [A node with flash and no server took no viewers from a dead peer](bug-flash-alone-takes-no-dead-peers-viewers.md)
 - [The way back to a film that was left open was not judged](bug-way-back-was-not-judged.md)
 - [After a restore, one pin erased all other pins and counts](bug-restore-loses-pins-and-counts.md)
 - [A server with many assets could not enrol](bug-server-with-many-assets-cannot-enrol.md)

@@ -196,10 +196,8 @@ def test_an_evening_on_small_servers_keeps_its_deadlines(tmp_path, seed, promise
     evening(tmp_path, seed, promises)
 
 
-@open_bug("the server that is left turns feeds down for seconds")
 def test_boxes_resume_in_time_when_one_of_two_small_servers_fails(tmp_path):
-    scenario(tmp_path, "one-of-two-small-servers-fails", range(1, 9), {"isolation", "resume"},
-             at_worst=7)
+    scenario(tmp_path, "one-of-two-small-servers-fails", range(1, 9), {"isolation", "resume"})
     on_every_seed(tmp_path, "one-of-two-small-servers-fails", [], {"isolation", "resume"})
 
 

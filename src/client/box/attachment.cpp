@@ -226,9 +226,8 @@ bool Attachment::falters(Time now) const {
   return probes_ > 0 || now + kAlarmRemembered < wary_until_ + 1s;
 }
 
-bool Attachment::failed() const {
-  return !serving_ || lost_ || probes_ > (pressed_ ? kProbes : kPatientProbes) ||
-         unanswered_ > kDeafAfter;
+bool Attachment::is_silent() const {
+  return lost_ || probes_ > (pressed_ ? kProbes : kPatientProbes) || unanswered_ > kDeafAfter;
 }
 
 }  // namespace kvod::box

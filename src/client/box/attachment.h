@@ -63,7 +63,9 @@ class Attachment {
   Time standing_since() const { return standing_since_; }
   Time answered_at() const { return answered_at_; }  // for the first time
   // It is silent, deaf, or says that it cannot serve.
-  bool failed() const;
+  bool failed() const { return !serving_ || is_silent(); }
+  bool is_silent() const;
+  bool is_serving() const { return serving_; }
   // It has had to be asked whether it is alive, within the last second.
   bool falters(Time now) const;
   bool sends_away() const { return sends_away_; }

@@ -140,6 +140,8 @@ void Roaming::advance(Time now, Condition condition) {
   const bool troubled = condition.starving || condition.nearly_dry || beacon_is_poor(now);
   if (troubled && std::exchange(troubled_at_, now) + kCalm < now) flights_ = choices_ = 0;
   if (!current_->failed()) peer_was_silent_ = false;
+  // Tries that failed while an unfit node still fed the box must not delay it now.
+  if (is_stranded()) peers_.hurry();
   if (hub_.digest() != hub_heeded_) listen_to_beacons();
   call_witness(now);
 
@@ -232,7 +234,13 @@ Node Roaming::next_peer(Time now) {
 
 Roaming::Verdict Roaming::judge(Time now) const {
   const Attachment& candidate = *trial_->candidate;
-  if (candidate.failed() || candidate.sends_away()) return Verdict::kStay;
+  if (candidate.is_silent() || candidate.sends_away()) return Verdict::kStay;
+  if (!candidate.is_serving()) {
+    // One that reaches no server may have the film on flash, and is then better than a dead node.
+    if (!is_stranded()) return Verdict::kStay;
+    if (candidate.granted()) return Verdict::kMove;
+    return now < trial_->began + kPromptAnswer ? Verdict::kWait : Verdict::kStay;
+  }
   const Cause why = cause(now);
   if (why != Cause::kFailure && candidate.knows_fewer_than(condition_.frames_needed)) {
     return Verdict::kStay;
@@ -375,7 +383,7 @@ void Roaming::send_want(Time now, Attachment& attachment) {
   if (now < attachment.want_due()) return;
   wire::Want want = make_want_();
   want.set_homecoming(&attachment != current_.get() && is_by_choice(trial_->cause));
-  want.set_on_trial(&attachment != current_.get());
+  want.set_on_trial(&attachment != current_.get() && !is_stranded());
   want.set_starved(want.on_trial() && trial_->cause == Cause::kStarved && current_->busy() &&
                    !current_->failed());
   want.set_sent_round(sent_round_ && !attachment.keeps_session());

@@ -73,6 +73,8 @@ class Roaming {
 
   Cause cause(Time now) const;
   void call_witness(Time now);
+  // Its node was unfit, though no peer was better, and has now died. Any that has film will do.
+  bool is_stranded() const { return current_->is_silent() && !current_->is_serving(); }
   bool beacon_is_poor(Time now) const;
   void begin_trial(Time now, Cause cause);
   Node next_peer(Time now);

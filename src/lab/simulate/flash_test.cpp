@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/history/reader.h"
 #include "lab/history/session.h"
@@ -108,8 +107,7 @@ TEST(Flash, ViewersGoOnWhenTheirNodesRestartBeforeTheServers) {
   }
 }
 
-// An open bug: such a node takes no box that is only trying it, and the box waits for a sound one.
-TEST(Flash, ExpectedToFailANodeWithNoServerTakesADeadPeersViewers) {
+TEST(Flash, ANodeWithNoServerTakesADeadPeersViewers) {
   std::string faults = fault("kill", 0, 60);
   for (int server = 0; server < 3; ++server) {
     faults += fmt::format(",{{at_s=10, kind='kill', target='server:{}'}}", server);
@@ -118,7 +116,7 @@ TEST(Flash, ExpectedToFailANodeWithNoServerTakesADeadPeersViewers) {
       kEvening, {"duration_s=35", "audience.0.viewers=20", "fault=[" + faults + "]"});
   const Scratch scratch;
   const Report report = simulate(scenario, scratch.path());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.tally.gap_frames, 0), "gap_frames");
+  EXPECT_EQ(report.tally.gap_frames, 0);
 }
 
 TEST(Flash, WhoeverWasLetInWithNoServerUpIsNotRefusedAfterARebootAndTheLossOfItsNode) {

@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kKeepExpected = 2500ms;
+constexpr Duration kHungAfter = 2s;
 constexpr std::size_t kMaxReading = 4096;  // a disk that has hung must not take the memory too
 
 }  // namespace
@@ -33,18 +34,31 @@ ReadAhead::Entry* ReadAhead::touch(Time now, const wire::BlockName& name) {
   Entry& entry = found->second;
   if (entry.block || entry.state == Entry::State::kAwaited) entry.touched = now;
   read_if_stored(now, name, entry);
+  read_if_hung(now, name, entry, answered_up_to_);
   return &entry;
+}
+
+// A read that began while the disk was ill can hang for long after the disk is well.
+void ReadAhead::read_if_hung(Time now, const wire::BlockName& name, Entry& entry, Time as_of) {
+  const bool hangs = entry.state == Entry::State::kReading && entry.read_at + kHungAfter <= as_of;
+  if (hangs && reading_ < kMaxReading) read(now, name, entry);
 }
 
 // The wait for a recorder is no fault of the disk's, so the read begins only after it.
 void ReadAhead::read_if_stored(Time now, const wire::BlockName& name, Entry& entry) {
   if (entry.state != Entry::State::kAwaited || shelf_.awaits(name)) return;
   entry.state = Entry::State::kReading;
+  read(now, name, entry);
+}
+
+void ReadAhead::read(Time now, const wire::BlockName& name, Entry& entry) {
+  entry.read_at = now;
   ++reading_;
   latest_ = name;
   disk_.began(now);
   shelf_.read(name, [this, name, now](Time at, wire::BlockRef block) {
     disk_.finished(now, block ? block->shape().bytes : 0);
+    answered_up_to_ = std::max(answered_up_to_, now);
     ++reads_;
     time_reading_ += at - now;
     finish(at, name, std::move(block));
@@ -54,7 +68,10 @@ void ReadAhead::read_if_stored(Time now, const wire::BlockName& name, Entry& ent
 // A failed read stays for a moment too, so that it is not repeated at full speed.
 void ReadAhead::finish(Time now, const wire::BlockName& name, wire::BlockRef block) {
   --reading_;
-  Entry& entry = entries_.at(name);
+  const auto found = entries_.find(name);
+  // Of two reads of one block, only the first to end counts.
+  if (found == entries_.end() || found->second.state != Entry::State::kReading) return;
+  Entry& entry = found->second;
   entry.state = Entry::State::kDone;
   entry.touched = now;
   entry.block = std::move(block);
@@ -66,7 +83,11 @@ void ReadAhead::finish(Time now, const wire::BlockName& name, wire::BlockRef blo
 }
 
 void ReadAhead::exercise(Time now) {
-  if (!entries_.contains(latest_)) touch(now, latest_);
+  if (const auto found = entries_.find(latest_); found != entries_.end()) {
+    read_if_hung(now, latest_, found->second, now);
+  } else {
+    touch(now, latest_);
+  }
 }
 
 void ReadAhead::drop_stale(Time now, Duration lateness) {

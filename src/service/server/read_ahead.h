@@ -45,11 +45,14 @@ class ReadAhead final : public transport::BlockSource {
     State state = State::kAwaited;
     int expected = 0;  // by streams that have not taken it yet
     Time touched;
+    Time read_at;
     Time lent{};  // when it was last seen to be on its way out
   };
 
   Entry* touch(Time now, const wire::BlockName& name);
   void read_if_stored(Time now, const wire::BlockName& name, Entry& entry);
+  void read_if_hung(Time now, const wire::BlockName& name, Entry& entry, Time as_of);
+  void read(Time now, const wire::BlockName& name, Entry& entry);
   void finish(Time now, const wire::BlockName& name, wire::BlockRef block);
 
   media::Shelf& shelf_;
@@ -62,6 +65,7 @@ class ReadAhead final : public transport::BlockSource {
   std::uint64_t reads_ = 0;
   Duration time_reading_{};
   wire::BlockName latest_;  // to be read
+  Time answered_up_to_;     // when the newest read began that has ended
 };
 
 }  // namespace kvod::server

@@ -42,6 +42,23 @@ TEST_F(ReadAheadTest, ReadsABlockOnceHoweverManyWaitAndHoweverLong) {
   EXPECT_EQ(arrivals, 1);
 }
 
+TEST_F(ReadAheadTest, ReadsABlockAgainThatLaterReadsHaveLongOvertaken) {
+  blocks.expect(now, kName);
+  blocks.expect(now += 5s, {kName.title, kName.track, kName.index + 1});
+  finish_read();
+  EXPECT_FALSE(blocks.find(now, kName));
+  ASSERT_EQ(reads.size(), 3);
+  finish_read();
+  reads.front()(now, nullptr);
+  EXPECT_TRUE(blocks.find(now, kName));
+}
+
+TEST_F(ReadAheadTest, ExercisesADiskThoughItsLatestReadHangs) {
+  blocks.expect(now, kName);
+  for (int beat = 0; beat < 100; ++beat) blocks.exercise(now += 50ms);
+  EXPECT_EQ(reads.size(), 3);
+}
+
 TEST_F(ReadAheadTest, KeepsABlockUntilEachStreamThatExpectsItHasTakenIt) {
   blocks.expect(now, kName);
   blocks.expect(now, kName);
