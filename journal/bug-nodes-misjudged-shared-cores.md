@@ -49,10 +49,11 @@ On 32 otherwise quiet cores, once each:
 |---|---|---|
 | The ramp on 12 cores, before | 32,053 | `isolation` broken 204 times, and `refusal` 131. The longest control at full load took 5.4 s |
 | The same, after, side by side with it | 25,744 | `isolation` 5 times, all stalls in the first 5 s; no gap; 244 ms. `refusal` 514 times, all for newcomers who were refused while the checker found the service far from full |
+| Two more after, side by side, on other seeds | 23,424 and 24,609 | `isolation` 19 and 17 times, mostly stalls and gaps in the first 6 s; 363 and 260 ms. `refusal` 806 and 786 times, all of that kind |
 | friday-thin, after, on seed 4412 | 69,992 | 6 refused, no stall or gap, and every promise kept |
 | The ramp with a door at 90%, and no second one beside it | 30,401 | `isolation` 1,488 times. Those that were traced fell in one spell of four seconds |
 
-Three ramps that were the first work of a fresh machine broke `silence` 6 to 12 times, within their first 7 s: a few boxes were not run for over 2 s. The three that came later did not. We guess that first touches of memory held their hosts up.
+Three ramps that were the first work of a fresh machine broke `silence` 6 to 12 times, within their first 7 s: a few boxes were not run for over 2 s. Three more such ramps did not, nor did the three that came after other work. We guess that first touches of memory held their hosts up.
 
 ## Tried on what is still open
 
