@@ -19,4 +19,6 @@ With ten skips 0.6 s apart, on lines of 1.7 streams, 12 boxes had 14 stalls and 
 The first cures it, but delays a skip that closely follows another, which that test counts as a slow repair. Neither was kept.
 
 The cure asks for only as much film as the line needs. A box reckons a start from the time that its largest recent block took on its line, and holds a command back until the picture has that much, for up to 4 s.
-All 32 seeds of `test_tapping_skip_on_a_slow_line_loses_no_film` failed, and none does now. The test of 1.2 s passes unchanged. The cost is that wait, on lines of under about three times the title's rate.
+All 32 seeds of `test_tapping_skip_on_a_slow_line_loses_no_film` failed, and none does now. The test of 1.2 s passes unchanged. The cost is that wait, on lines of under about five times the title's rate.
+
+At first only lines whose start took over 0.7 s had the longer wait. The tester's script then still stalled real boxes on lines of 2.1, which also need time to gain on the picture. The bound is now half of that, and the script passes.

@@ -161,6 +161,10 @@ def test_viewers_of_a_small_lone_server_have_no_gap_soon_after_it_is_wiped(
 
 
 def test_tapping_skip_on_a_slow_line_loses_no_film(tmp_path):
+    for line in 2.1, 2.7, 3.2:
+        for seed in range(1, 4):
+            kvod("simulate", OPEN / "tapping-skip-on-a-slow-line.toml", "--out", tmp_path,
+                 *settings(f"seed={seed}", f"network.plant.line_streams={line}"))
     scenario(tmp_path, "tapping-skip-on-a-slow-line", [1], {"isolation"})
 
 

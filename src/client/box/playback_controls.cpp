@@ -175,7 +175,7 @@ Duration Playback::longest_start() const {
 Time Playback::withholds_until() const {
   if (is_on_narrow_link()) return pressed_at_ + kTimeToBridgeSlowly;
   return control_granted_at_ +
-         (longest_start() > kTimeToBridge ? kTimeToBridgeSlowly : kTimeToBridge);
+         (2 * longest_start() > kTimeToBridge ? kTimeToBridgeSlowly : kTimeToBridge);
 }
 
 Command Playback::announce(Time now, Command command) {
