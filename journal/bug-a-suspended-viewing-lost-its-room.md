@@ -9,3 +9,6 @@
 **Cost.** A player that vanishes keeps its room for 3 minutes more, as a dead box does. A longer pause with no connection is the known case of a box that comes back late.
 
 **Test.** `KeptRoom.IsASuspendedViewingsUnlessItsViewerHasLeft`, which failed before.
+
+**What the fix broke.** A model, as a tester, filled a pair with plain DASH players, which then left. Newcomers were told that the service was full for 177 s more, beside no session.
+A plain player that has left asks for nothing, just as a paused one does, so one of the two promises must give. We kept the fix, since the old bug left admitted viewers with no film, and this one only delays newcomers, as a box that is unplugged does.

@@ -24,7 +24,7 @@ Now controls wait while urgent film waits for the spare, and a lone node keeps t
 | That, and the lone node's slack | 0 of 10 |
 | The same with no loan, which was kept | 0 of 8, and later 7 of 32 |
 
-So it is rarer, and **not cured**: `test_a_crowd_that_scans_on_a_full_node_with_lossy_lines_never_stalls`. `lone-node-returns-to-a-scattered-crowd` went from 22 seeds of 32 to none of 16.
+So it is rarer, and **not cured**. `lone-node-returns-to-a-scattered-crowd` went from 22 seeds of 32 to none of 16.
 
 A lone node at first kept its slack while its link was narrow too. One viewer of evening 820077 then resumed 0.1 s late, so it now gives that up.
 Evening 890009 passed and failed by turns among these variants, since its node finds its link healed only after about 5 s. Its pass owes something to chance.

@@ -30,9 +30,14 @@ def test_hls_js_resumes_with_each_picture_at_its_own_time(cluster):
         assert player.watch_past(place + FPS)[0] >= place - 1
 
 
-def test_shaka_player_skips_no_film_while_its_device_holds_it_up(cluster):
+@pytest.mark.parametrize(("subscriber", "setting"), [
+    (30, ""), pytest.param(31, "player.resetConfiguration();", marks=pytest.mark.xfail(
+        raises=AssertionError, strict=True, reason="its default seeks ahead"))],
+    ids=["as advised", "by default"])
+def test_shaka_player_skips_no_film_while_its_device_holds_it_up(cluster, subscriber, setting):
     with app_in_chromium("Shaka Player") as app:
-        app.play(dash_url(cluster, 30), reports=True)
+        app.script += setting
+        app.play(dash_url(cluster, subscriber), reports=True)
         app.watch_past(FPS)
         with asleep(app.driver, "AudioService"):  # the sound is a video's clock
             time.sleep(3)

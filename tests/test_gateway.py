@@ -144,11 +144,12 @@ def test_players_show_every_frame_of_ingests_own_encoding(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("said", [b"", b"G"])
-def test_silent_connections_do_not_delay_a_nodes_health(cluster, said):
+@pytest.mark.parametrize(("connections", "within_s"), [(8, 1), (100, 10)])
+def test_silent_connections_do_not_delay_a_nodes_health(cluster, said, connections, within_s):
     host, port = cluster.nodes["access:0"]["second_address"].split(":")
     with contextlib.ExitStack() as stack:
         began = time.monotonic()
-        for _ in range(100):
+        for _ in range(connections):
             stack.enter_context(socket.create_connection((host, port))).sendall(said)
         cluster.http("access:0", "/health")
-        assert time.monotonic() - began < 10, "a second for every four would be 25"
+        assert time.monotonic() - began < within_s, "every four may have held it for a second"
