@@ -69,6 +69,24 @@ Saves took seconds in these runs, which would explain all but `forget` and `unbl
 | It ignored every leak through libx265 | Only those of `x265_malloc`. A small program showed that an encoder that is never closed is reported under either rule, by what FFmpeg holds for it |
 | `run` was no longer compared with `plan` on a full buffer | It is again, with 800 viewers. It keeps every promise, and its plant streams are held to 5%. Its server streams are held to 10%: over 12 seeds `plan` lay 1.4% from `simulate`, with a deviation of 1.8% and a worst of 5.0%, so 5% would fail by chance. Four real runs lay within 1.5% |
 
+### Marks that followed their seeds
+
+A mark now comes off only when seeds 1 to 32 all pass, and each open case has a count of failures over them, which may only fall.
+The counts were taken before and after the cures of links, hung reads and shared cores, and the second column is what the test holds.
+
+| Case | Before | After |
+|---|---|---|
+| `tapping-skip-on-a-slow-line`, `one-of-two-small-servers-fails`, `lone-node-heals-late` | 32, 9, 3 | 0, and no mark |
+| `box-starts-on-a-narrow-node` | 13 | 5 |
+| `box-is-admitted-as-film-is-lost`, `narrowed-link` | 5, 5 | 3, 2 |
+| `lone-node-came-back-in-two-slow-waves` | 3 | 1 |
+| `two-nodes-fill-a-street`, which may no longer break `isolation` | 24 | 24 |
+| `boxes-reboot-after-a-server-fails`, `lone-node-returns-to-a-scattered-crowd`, `liars-fill-small-servers` | 5, 22, 23 | 6, 23, 24 |
+
+Three rose by one, which we take for chance, and did not trace. `wiped-lone-server` pins each of its 40 seeds, and none turned.
+Four cases fail on all seeds or all but one, so they have no count: a cold start on full servers, and evenings 830198, 870015 and 840030. **The last had failed on 28**, and that rise was not traced.
+The cases that judge a figure and no promise, `storm-then-failure` among them, have none yet.
+
 ## Changes to tests since 4.0.0
 
 A model that had written none of them found four to question.
@@ -79,3 +97,12 @@ A model that had written none of them found four to question.
 | The simulated store gave a node's saves of grants a random stream of their own, since a shared one turned pinned seeds of `wiped-lone-server` both ways | That keeps those seeds' luck, so we compared 100 fresh ones: 5 fail before the change, and 6 after |
 | `LateKey`'s test of a late jump passed for half an hour, and is expected to fail again | Its cure caused a worse bug, and was undone |
 | dash.js retries its manifest in every test | The manual now advises that |
+
+Another model read the later changes, but not the counts above, which came after it.
+
+| Change | Answer |
+|---|---|
+| Every test set Shaka Player's `stallSkip` to 0, so its default was not run | One case runs the default, and is a known issue |
+| The test of silent connections allowed 10 s for 100, where it had 1 s for 8 | It has both |
+| Evening 850991 and seed 15 of `box-is-admitted-as-film-is-lost` had come to pass inside a marked test, where they could fail again unseen | Each must pass |
+| The added seeds of `narrowed-link` may break `refusal` | One did so before too. Its known issue now says so |

@@ -444,6 +444,23 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [An old sidecar reopened an upgraded title](bug-old-sidecar-reopened-an-upgraded-title.md)
 - [One viewing could take the gateway down](bug-one-viewing-takes-the-gateway-down.md)
 - [Only titles showed that a store was lost](bug-only-titles-showed-a-lost-store.md)
+- [A backlog died with its recorders](bug-a-backlog-died-with-its-recorders.md)
+- [A late seek or Play in the page undid another screen's place](bug-a-late-key-undid-a-place.md)
+- [A player with CMCD that started late never counted for the household](bug-a-late-start-was-taken-for-an-outage.md)
+- [A mend of `--places` forgot a rollback](bug-a-mend-forgot-a-rollback.md)
+- [A restore lost `--keep` once the live edition was purged](bug-a-restore-lost-keep-after-a-purge.md)
+- [A server vouched for a viewing that had ended](bug-a-server-vouched-for-an-ended-viewing.md)
+- [A suspended viewing lost its room](bug-a-suspended-viewing-lost-its-room.md)
+- [Doubled datagrams repeated a picture](bug-doubled-datagrams-repeated-a-picture.md)
+- [`--keep` cut off its viewers](bug-keep-cut-off-its-viewers.md)
+- [Two last places counted only for their own screens](bug-last-places-counted-for-one-screen.md)
+- [Old pictures followed a dropout](bug-old-pictures-followed-a-dropout.md)
+- [An RTSP URL kept giving a replaced film](bug-rtsp-url-kept-an-old-master.md)
+- [Shaka Player skips film on a starved device](bug-shaka-skips-on-a-starved-device.md)
+- [Silent connections delay a node's health](bug-silent-connections-delay-health.md)
+- [Slow slates filled the backlog, and a full backlog scrambled pictures](bug-slow-slates-and-a-full-backlog.md)
+- [`status` passed before a recorder was replaced](bug-status-passed-before-a-recorder-was-replaced.md)
+- [The upgrade forgot `--clear` after a `describe`](bug-upgrade-forgot-clear-after-a-describe.md)
 - [An outage was billed as film sent](bug-outage-was-billed.md)
 - [An overload fed itself](bug-overload-feeds-itself.md)
 - [A slow spell still kept servers and crowds down](bug-slow-spell-keeps-a-cluster-down.md)

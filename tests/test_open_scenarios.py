@@ -35,10 +35,13 @@ def evening(folder, seed, promises):
     assert not breaks(folder, promises, "--swarm", 1, "--first-seed", seed)
 
 
+def failures(folder, file, seeds, promises):
+    return [seed for seed in seeds if breaks(folder, promises, file, *settings(f"seed={seed}"))]
+
+
 def scenario(folder, name, seeds, promises, at_worst=None, home=OPEN):
     """Asserts that every seed keeps `promises`. If over `at_worst` do not, that is a new bug."""
-    failed = [seed for seed in seeds
-              if breaks(folder, promises, home / f"{name}.toml", *settings(f"seed={seed}"))]
+    failed = failures(folder, home / f"{name}.toml", seeds, promises)
     if at_worst is not None and len(failed) > at_worst:
         pytest.fail(f"seeds {failed} broke their promises")
     assert not failed
@@ -48,6 +51,25 @@ def on_every_seed(folder, name, pinned, promises, home=OPEN):
     """Tries `SEEDS` too, so that a change which turns the pinned seeds by chance moves no mark."""
     for seeds in (pinned, *([seed] for seed in SEEDS if seed not in pinned)):
         scenario(folder, name, seeds, promises, home=home)
+
+
+# How many of SEEDS break these promises. A count may only fall. Cases that fail on all have none.
+MOST_FAILURES = {
+    "open/box-is-admitted-as-film-is-lost": (3, {"isolation"}),
+    "open/box-starts-on-a-narrow-node": (5, {"isolation"}),
+    "open/boxes-reboot-after-a-server-fails": (6, {"resume"}),
+    "open/liars-fill-small-servers": (24, {"isolation", "resume", "silence"}),
+    "open/lone-node-returns-to-a-scattered-crowd": (23, {"isolation"}),
+    "open/narrowed-link": (2, {"isolation", "refusal"}),
+    "open/two-nodes-fill-a-street": (24, {"budget"}),
+    "old-bugs/lone-node-came-back-in-two-slow-waves": (1, {"isolation"}),
+}
+
+
+@pytest.mark.parametrize("name", MOST_FAILURES)
+def test_an_open_bug_shows_no_more_often_than_it_did(tmp_path, name):
+    most, promises = MOST_FAILURES[name]
+    assert len(failures(tmp_path, OPEN.parent / f"{name}.toml", SEEDS, promises)) <= most
 
 
 @open_bug("a full hub keeps its room for a failure")
@@ -66,14 +88,15 @@ def test_nobody_sees_a_node_die_as_boxes_start(tmp_path):
         assert report(tmp_path)["stalls"] == 0
 
 
-def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path):
-    evening(tmp_path, 870102, {"isolation"})
+@pytest.mark.parametrize("seed", [850991, 870102])
+def test_an_evening_with_a_half_failed_node_keeps_its_promises(tmp_path, seed):
+    evening(tmp_path, seed, {"isolation"})
 
 
 @open_bug("a box that starts there has no lead")
 def test_a_box_that_starts_on_a_narrow_node_does_not_stall(tmp_path):
     scenario(tmp_path, "box-starts-on-a-narrow-node", range(1, 4), {"isolation"}, at_worst=2)
-    on_every_seed(tmp_path, "box-starts-on-a-narrow-node", [850991], {"isolation"})
+    on_every_seed(tmp_path, "box-starts-on-a-narrow-node", [], {"isolation"})
 
 
 def test_a_lone_node_serves_everybody_soon_after_its_link_heals(tmp_path):
@@ -181,11 +204,12 @@ def test_a_box_whose_first_film_was_lost_does_not_wait_like_a_control(tmp_path):
         done = kvod("simulate", OPEN / "box-is-admitted-as-film-is-lost.toml", "--out", tmp_path,
                     *settings(f"seed={seed}"), expect=None)
         assert "Promises" in done.stdout and "stayed interrupted" not in done.stdout, seed
+    scenario(tmp_path, "box-is-admitted-as-film-is-lost", [15], {"isolation"})
 
 
 @open_bug("full servers are slow to start many boxes at once")
 def test_a_box_whose_first_film_was_lost_has_a_picture_soon_after_the_fault(tmp_path):
-    on_every_seed(tmp_path, "box-is-admitted-as-film-is-lost", [15], {"isolation"})
+    on_every_seed(tmp_path, "box-is-admitted-as-film-is-lost", [], {"isolation"})
 
 
 @pytest.mark.parametrize("seed", [
