@@ -68,6 +68,8 @@ Saves took seconds in these runs, which would explain all but `forget` and `unbl
 | The address build left out the overload swarm and three tests of mixed rates | It runs six seeds of that swarm again, and one of the three. They take 80 s in all |
 | It ignored every leak through libx265 | Only those of `x265_malloc`. A small program showed that an encoder that is never closed is reported under either rule, by what FFmpeg holds for it |
 | `run` was no longer compared with `plan` on a full buffer | It is again, with 800 viewers. It keeps every promise, and its plant streams are held to 5%. Its server streams are held to 10%: over 12 seeds `plan` lay 1.4% from `simulate`, with a deviation of 1.8% and a worst of 5.0%, so 5% would fail by chance. Four real runs lay within 1.5% |
+| Seed 3 of `OverloadBySeed` had been deleted | It is back, and passes |
+| The overload swarm excused every promise of time for the whole run | Only from a fault until the 25 s in which play must settle. On its 19 seeds the last breach came 19 s after a fault. `refusal` is still excused throughout: two seeds break it 106 and 192 times around their ramps, which was not traced |
 
 ### Marks that followed their seeds
 

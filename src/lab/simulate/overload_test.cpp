@@ -246,7 +246,7 @@ TEST_P(OverloadBySeed, PeersHaveTimeForTheViewersOfANodeThatDiesAfterAStorm) {
   EXPECT_EQ(report.verdict.counts[raw(Promise::kResume)], 0) << report.verdict.to_string();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seed, OverloadBySeed, testing::Values(1, 2, 4, 5));
+INSTANTIATE_TEST_SUITE_P(Seed, OverloadBySeed, testing::Range(1, 6));
 
 TEST_F(Overload, ExpectedToFailPeersStallNobodyWhenANodeDiesAfterAStorm) {
   std::uint64_t disturbed = 0;

@@ -22,6 +22,19 @@ bool has_wrong_answer(const Verdict& verdict) {
                              [&](Promise promise) { return verdict.counts[raw(promise)] > 0U; });
 }
 
+// Full processors may keep viewers waiting from a fault until play has settled. They may refuse at
+// any time, since the checker takes some of those refusals for needless.
+bool processors_excuse(const Scenario& scenario, const Verdict& verdict) {
+  const auto is_excused = [&](const auto& entry) {
+    const auto at = static_cast<Seconds>(entry.first.second);
+    return entry.first.first == Promise::kRefusal ||
+           std::ranges::any_of(scenario.faults, [at](const FaultSpec& fault) {
+             return at + 1 > fault.at && at < fault.at + fault.lasts + kTimeToSettle;
+           });
+  };
+  return scenario.cluster.cpu_speed && std::ranges::all_of(verdict.by_second, is_excused);
+}
+
 bool is_undersized(const Scenario& scenario) {
   const ClusterSpec& cluster = scenario.cluster;
   const auto left_of = [](int nodes) { return std::max(nodes - 1, 1); };
@@ -61,7 +74,7 @@ Trial try_scenario(const std::string& text, const std::filesystem::path& dir) {
     });
     trial.counters = report.counters;
     trial.wrong = has_wrong_answer(report.verdict);
-    const bool excused = scenario.cluster.cpu_speed && !trial.wrong;
+    const bool excused = !trial.wrong && processors_excuse(scenario, report.verdict);
     if (!report.verdict.passed() && !excused) trial.failure = report.verdict.to_string();
   } catch (const std::logic_error& mistake) {
     trial.failure = fmt::format("this did not hold: {}\n", mistake.what());
