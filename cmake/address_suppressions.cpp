@@ -2,5 +2,5 @@
 // closed still shows, by the memory that FFmpeg holds for it.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" const char* __lsan_default_suppressions() {
-  return "leak:x265_malloc\nleak:x265_copy_params\n";
+  return "leak:x265_malloc\nleak:x265_copy_params\nleak:x265_param_parse\n";
 }

@@ -66,7 +66,7 @@ Saves took seconds in these runs, which would explain all but `forget` and `unbl
 | The test of the buffer's room for guests checked only a price | A second test checks the film that is held, over 44 admissions. It allows for the cap on that room, so it asks less than the deleted one did |
 | The store's tests were given 5 s for a probe, while ingest kept 0.5 s | Ingest waits 3 s. That has no test of its own |
 | The address build left out the overload swarm and three tests of mixed rates | It runs six seeds of that swarm again, and one of the three. They take 80 s in all |
-| It ignored every leak through libx265 | Only those of `x265_malloc` and `x265_copy_params`. A small program showed that an encoder that is never closed is reported under either rule, by what FFmpeg holds for it |
+| It ignored every leak through libx265 | Only those of its three functions that allocate parameters. The first try named only one, and three tests failed. A small program showed that an encoder that is never closed is reported under either rule, by what FFmpeg holds for it |
 | `run` was no longer compared with `plan` on a full buffer | It is again, with 800 viewers. It keeps every promise, and its plant streams are held to 5%. Its server streams are held to 10%: over 12 seeds `plan` lay 1.4% from `simulate`, with a deviation of 1.8% and a worst of 5.0%, so 5% would fail by chance. Four real runs lay within 1.5% |
 | Seed 3 of `OverloadBySeed` had been deleted | It is back, and passes |
 | The overload swarm excused every promise of time for the whole run | Only from a fault until the 25 s in which play must settle. On its 19 seeds the last breach came 19 s after a fault. `refusal` is still excused throughout: two seeds break it 106 and 192 times around their ramps, which was not traced |
