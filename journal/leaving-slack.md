@@ -84,3 +84,8 @@ These were not built. Of the failures that we traced, only 1300026 lacked room o
 | 1100057 | A server whose link flaps is left only after 5 s. Its blocks are of one packet, so we think that no part of one is seen to be lost |
 | 1100133 | Controls wait while one node's link from the servers is narrow, and a newcomer is let in |
 | 2700066 | Gaps go on for 7 s after a lone node's link has stopped narrowing |
+
+## A second try
+
+Another model found that nodes went on asking late servers for film. With those asks rationed, the slow spell's test passed, on 30 seeds of 32 for 27.
+But `Field.ABoxWhoseOwnLineFailsStaysWhereItIs` and four pinned cases of `test_open_scenarios.py` then failed, and none was traced. So that is not in the program either.
