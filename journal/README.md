@@ -67,6 +67,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A budget for each service group](service-groups.md)
 - [HEVC, 4K and HDR](hevc-and-hdr.md)
 - [A street goes dark](a-street-goes-dark.md)
+- [What a node that is short of time gives up](short-of-time.md)
 
 ## Loss and the wire
 
@@ -122,6 +123,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [RTSP goes by TCP, on the film's own clock](rtsp-by-tcp.md)
 - [One session class for every player](one-session-for-every-player.md)
 - [The page does what its viewer meant](the-page-does-what-its-viewer-meant.md)
+- [Play that nobody may be watching](play-that-nobody-may-be-watching.md)
 
 ## Ingest, copies and flash
 
@@ -136,6 +138,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [What belongs on flash](what-belongs-on-flash.md)
 - [A slow or dead drive](a-slow-or-dead-drive.md)
 - [A label for each disk](a-label-for-each-disk.md)
+- [What the operator decided is stored](decisions-are-stored.md)
 
 ## The store
 
@@ -198,6 +201,9 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A test run that fits two cores](a-test-run-that-fits-two-cores.md)
 - [A test run in fifteen minutes](a-test-run-in-fifteen-minutes.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
+- [Tests that failed on a host with stolen cores](tests-on-a-host-with-stolen-cores.md)
+- [Two old checks that ingest now refuses](two-old-checks-of-ingest.md)
+- [Old scripts that no longer run as they are](old-scripts.md)
 
 ## Audits
 

@@ -108,3 +108,42 @@ Another model read the later changes, but not the counts above, which came after
 | The test of silent connections allowed 10 s for 100, where it had 1 s for 8 | It has both |
 | Evening 850991 and seed 15 of `box-is-admitted-as-film-is-lost` had come to pass inside a marked test, where they could fail again unseen | Each must pass |
 | The added seeds of `narrowed-link` may break `refusal` | One did so before too. Its known issue now says so |
+
+### Refusals for want of processor time
+
+`759e1703` [eased `refusal`](bug-refusals-for-want-of-time-seemed-needless.md): a node's word that it lacks time excused "the service is full", if the kernel's counts agreed. A model that had not written it checked it.
+**The easing was needed, and too lax.** Each of these excused a needless refusal, and has a test in `Processors.*` that failed first.
+
+| Excused | Now |
+|---|---|
+| Four threads of a node in a pair, each working a tenth of the time, since they were summed | The busiest thread counts, or all threads over the cores that the node may run on |
+| Servers that used 0.3 of 12 cores, beside boxes that used 10.5 | The boxes' time is taken off the cores, and nodes must fill 70% of the rest. The old test asserted this excuse, and now has the store in the boxes' place |
+| A server that had been confined to cores of its own, by the load on the run's | Shared cores count only for a node that may run on as many as the run |
+
+The new rule excuses nothing that the old one did not. These stand:
+
+- One thread that works 35% of the time is still full in a pair, since its peer's failure would double that. Links are judged in the same way.
+- Idle servers are excused by busy access nodes on the same cores, which a newcomer needs too.
+- A history has how many cores a node may run on, and not which. Only `tests/short_of_time.py` confines nodes, and it ignores the verdict.
+- "The service is busy" is still not judged.
+
+We thought of counting a thread's waits for a core, as nodes do. That would excuse [a small node that misjudges its waits](bug-nodes-misjudged-shared-cores.md), which was a bug.
+
+**Could it fail a timed test by chance?** `tests/test_run.py` and `tests/test_machines.py` assert a verdict on real processes, and `kvod crowd` is not judged for fullness. The runs of 40 viewers give a node too few to shut its door. The two of 800 can, so we ran their scenarios beside busy loops, and gave each history to both checkers, also as if from 32 cores.
+
+| Cores; busy loops | Told "full" | Most that a node used in a second | Both checkers |
+|---|---|---|---|
+| (3; 0), (3; 1), (2; 0) | 0 | 0.21 of a core | Every promise kept |
+| (3; 2), (1; 0) | 0 | 0.14 | The same violations, `isolation` among them |
+| (3; 3), (1; 1), (2; 2) | 18, 20 and 55 | 0.11 | The same violations, `isolation` among them |
+
+In a hub of three the old rule needed 0.47 of a core, so it never excused those tests, and the new one takes nothing from them. Friday's ramp on 12 cores was not run with the new rule.
+
+## The last changes before the release
+
+A model that had written none of them read each test that changed after 6208c133. It found no limit eased, and no test removed or newly expected to fail. It found the checker's `refusal` stricter than before, and accepted the new end of the dash.js test. It noted four small losses.
+
+- The broadcast by RTP now blocks its abandoned players before `--keep` can erase the title, since a purge waits for their grants.
+- When dash.js pauses by itself, the test seeks to the last frame to look at it.
+- `Duty` no longer asserts that a twin does not wait for blocks. That rests on a condition in `Take`.
+- The spool's test of a multiplex counts timestamps, and does not decode pictures.

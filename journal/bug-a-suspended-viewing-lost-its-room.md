@@ -12,3 +12,17 @@
 
 **What the fix broke.** A model, as a tester, filled a pair with plain DASH players, which then left. Newcomers were told that the service was full for 177 s more, beside no session.
 A plain player that has left asks for nothing, just as a paused one does, so one of the two promises must give. We kept the fix, since the old bug left admitted viewers with no film, and this one only delays newcomers, as a box that is unplugged does.
+
+## A second look
+
+An engineer (a model) weighed three rules that might keep both promises, and built none.
+
+| Free the room | Why not |
+|---|---|
+| When the player has closed its connections | One that is paused behind a proxy has none |
+| When it also gave up a request | Every player seems to do so when its proxy dies, which is the first bug again |
+| For a newcomer, until the viewer returns | Then the newcomer is an admitted viewer with no film |
+
+So the room is still kept, and `PlayersRoom.ExpectedToFail*` shows it. `kvod status` now says "room kept for 9 who may come back" beside a node's viewers, and `kvod_absent_viewers` has the same count.
+`test_status_tells_of_room_that_is_kept_for_a_player_with_no_session` failed before.
+A node that hears no box at all cannot tell an idle evening from a power cut, so it keeps the room, and says so, until 3.5 s after the next opening.

@@ -42,4 +42,4 @@ So one machine shows the overrun and its end, but showed harm only once in four,
 
 A model put `tbf` with 80 ms of queue before a lone node, at 80 streams for a budget of 150. In three runs of three the node admitted too many, and viewers had lasting gaps.
 `intake_narrow` did not show, and the three sound servers cut themselves to between 4 and 52 of their 1,000 streams. The earlier program did the same.
-By reading, the node's meter needs loss, and each server's meter sees the queue's delay first. No cure has been tried.
+By reading, the node's meter needs loss, and each server's meter sees the queue's delay first. [That has its own page](bug-servers-were-blamed-for-a-nodes-queue.md).

@@ -74,3 +74,11 @@ It needs the servers' word that they have no time, and to stay below the load at
 ## Cost
 
 A cluster that shares a machine with its boxes admits fewer. A small node among strangers is bolder, and learns of its limit only when it runs late.
+
+The ramp on 12 cores was run three times on each of two commits, in turn, on a machine that did nothing else.
+
+| | Before, at ba13d4dc | After, at e86939e9 |
+|---|---|---|
+| Viewers | 38,995; 38,637; 33,551 | 29,208; 28,678; 30,136 |
+| Frames in gaps | 3,993; 1,502; 5,131,451 | 0; 0; 0 |
+| Violations of `refusal` | 12; 0; 1,272 | 254; 1,107; 168 |

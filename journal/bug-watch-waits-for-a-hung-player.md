@@ -15,3 +15,6 @@ I did not take that cure: it is also mpv's order to quit, so it could turn a fai
 
 **At the film's end.** mpv says on its link whether it is paused. One that is not, and whose picture has stood for 10 s, is now killed (`test_at_the_films_end_mpv_is_waited_for_only_if_it_is_paused`).
 ffplay says nothing, so it is still waited for. The wait also used `pidfd_open` unchecked: without that call, a player that had quit counted as failed. It now asks `waitid`.
+
+**ffplay is still waited for.** Any limit would also close the window of a viewer who has paused the last frames. `test_an_ffplay_that_hangs_at_the_films_end_is_killed` is expected to fail.
+So is `test_film_that_ffplay_has_only_read_is_not_saved`. ffplay's `-stats` prints its clock, which might cure that one, and has not been tried.

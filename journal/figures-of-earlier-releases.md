@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-The manual has only the current release's figures. These are those of 1.0.0 to 3.0.0, as the manual of 3.0.0 gave them, so "this code" is 3.0.0. Many have not been taken again.
+The manual has only the current release's figures. But for [the last section](#runs-of-400), these are those of 1.0.0 to 3.0.0, as the manual of 3.0.0 gave them, so "this code" is 3.0.0. Many have not been taken again.
 
 Each figure is **planned** (`kvod plan`: the production policy, no packets), **simulated** (`kvod simulate`: all the
 logic, in virtual time) or **run** (`kvod run`: real processes and sockets). Runs had a virtual machine of 8 cores to themselves, with
@@ -391,3 +391,52 @@ The busy machine may have been unfair to NORM. In that other run it made 22.8 re
 Three servers, two access nodes and 24 boxes each have a network namespace, on a bridge that snoops IGMP and floods nothing. nftables drops 1% of
 what enters each, and the boxes read without `UDP_GRO`. Over 310 s, longer than a membership lasts, every promise was kept. In the last 30 s there was
 no stall or gap, and 24 viewers took 8.1 plant streams.
+
+## Runs of 4.0.0
+
+These are of builds that led to 4.0.0, as the manual gave them before it was shortened.
+
+### Pairs and large nodes
+
+At 6 Mbit/s, by `bench/strain`. The table is of 4.0.0, on which all four scenarios **miss** their targets. Each had the whole machine, and largest-node had `--verify 0.1`. The ranges cover every run.
+
+| | hub-of-two | hub-of-two-storm | big-node | largest-node |
+|---|---|---|---|---|
+| Access nodes | 2, and one is killed | The same, in a storm | 1 | 1, with a storm |
+| Runs | 3 | 5 | 5 | 5 |
+| Viewers offered | 8,750 | 8,750 | 10,000 | 20,000 |
+| Watching | 7,477 to 7,759 | 7,285 to 8,556 | 8,716 to 9,469 | 18,344 to 19,295 |
+| Failover at p99, ms | 459 to 488 | 483 to 661 | | |
+| Controls at p99, s | 0.45 to 0.87 | 19 to 69 | 0.39 to 5.0 | 32 to 38 |
+| Stalls | 0 to 2 | 86 to 1,788 | 0 to 2,077 | 53 to 36,550 |
+| Frames in gaps, by run | None | 0, 0, 0, 3, 30 | 0, 0, 0, 0, **221,270** | 0, 60, **71,455, 1.6 and 2.3 million** |
+| Access cores | 4.7 to 5.3 | 5.0 to 5.8 | 5.9 to 6.2 | 6.6 to 7.9 |
+
+### Friday's ramp
+
+In three runs `bench/friday build/kvod ramp` reached about 60,540 viewers with no gap, stall or refusal, on 18.3, 19.5 and 18.2 cores.
+
+### pair-on-real-links
+
+pair-on-real-links has two access nodes at 6 Mbit/s, a storm and a power cut. Its aim, 85% of what the bare link carries with every promise kept, is **missed**.
+
+| Links of 1,100 Mbit/s | Viewers | Of the bare link | Result |
+|---|---|---|---|
+| Capped only towards the boxes | 150 | 84% | Every promise kept. A second run, which was not judged, had 3 stalls |
+| Capped both ways, four runs | 148 to 154 | 83 to 93% | 1,088 to 41,516 frames in gaps on a program that did not limit its intake. The present one has been run only [on one machine](bug-node-keeps-no-account-of-its-intake.md), with none |
+
+### Small scenarios
+
+slow-lines and busy-street, run three at once on 4 cores, missed their targets in five runs of six. Nodes that waited for a core refused viewers, and held controls for up to 43 s. That has [a cure](bug-nodes-misjudged-shared-cores.md).
+
+`tests/long_feed.py` sends a real feed for five minutes, through four kills and four pauses. It was run on 8 cores of a busy machine, once with pictures that are kept and once with ones that are encoded.
+All 7,500 frames were recorded, and a box at the edge was 4.0 to 4.1 s behind. In a third run, which was starved, it fell 6 s behind.
+
+A real film admits viewers by its rate. Each row was run once with `kvod run` and `catalog.files`, on 8 cores: 300 boxes with no multicast came in 20 s to two access nodes of 60 streams.
+Every promise was kept, with no stall.
+
+| The film's rate, in streams of 6 Mbit/s | Viewers admitted | Times the first |
+|---|---|---|
+| 0.841 | 56 | 1 |
+| 0.417 | 111 | 1.98 |
+| 0.209 | 223 | 3.98 |

@@ -34,3 +34,23 @@ Two more tries, each lost one time in fifty, should turn eight such saves in a r
 ## Run
 
 At `4d988bd9` the whole of friday-thin met every target, once. The longest save took 2.6 s. All those over 1.6 s began within a second of the cut of the store's leader, so that election is now the thin margin.
+
+## Three runs for 5.0.0
+
+The manual gave the run above as 5.0.0's, which it was not: 69,993 viewers, 10 refused, 139 ms for controls and 19.8 cores. These are of `09b95cf3`, on 32 cores that ran nothing else. Each kept every promise, with no gap.
+
+| Seed | Viewers | Refused | Stalls | Starts, p99 | Controls, p99 | Failover, p99 | Saves, p99; longest |
+|---|---|---|---|---|---|---|---|
+| 5101 | 69,992 | 6 | 0 | 372 ms | 137 ms | 507 ms | 426 ms; 2.7 s |
+| 5102 | 69,993 | 7 | 0 | 362 ms | 137 ms | 480 ms | 399 ms; 2.3 s |
+| 5103 | 69,992 | 6 | 1 | 386 ms | 137 ms | 478 ms | 405 ms; 2.2 s |
+
+They took about 17 cores, averaged over the whole run. That includes the ramp, so it does not show a gain on the 19.8.
+
+## Three more runs, on 9a1025bd
+
+Seeds 6101, 6102 and 6103 met the targets, with 69,993 viewers on average, 5, 2 and 4 refusals, and no gap. But 6102 broke `isolation`. Four viewers stalled for 534, 395, 317 and 96 ms, between 303.0 and 303.5 s. That is in the ramp, before any fault, and before stalls are counted for the targets.
+
+We kept no logs, so we cannot tell the service from the machine. Its processors waited 10.5 s for their host in that run, and 6.5 and 11.9 s in the two that passed. No older program was run beside it.
+
+That seed's first 340 s were then run three more times, on b6520bac, and nobody stalled. No box host was over 24 ms late, and at least 12 cores were idle around 303 s. That fits a pause of the first machine, but does not rule out a rare race. The failed run stands in the figures.

@@ -7,6 +7,7 @@ A model compared the manuals of 3.0.0 and 4.0.0. For each promise that had shrun
 | Promise | Shown by |
 |---|---|
 | A busy node still repairs what a box has lost | `Hub.ABoxThatHasLostItsFilmIsSentItAgainByANodeThatIsBusyButPunctual` |
+| Failover needs a second access node, and not one whose link from the core has room to spare. That link must be as wide in as out | `IntakeAsWideAsTheBudget.*`, and [one run on one machine](bug-node-keeps-no-account-of-its-intake.md). Separate machines have not been run again |
 
 ## Kept weaker, since users gained
 
@@ -14,6 +15,9 @@ A model compared the manuals of 3.0.0 and 4.0.0. For each promise that had shrun
 |---|---|
 | A late node drops stale requests, takes no box from a peer that is only busy, and is waited for up to 3 s | With the old promises, a stop of 1 s left 6,000 viewers down for good. [With these](a-late-node-does-less.md), 16,000 recovered |
 | A control that leaves a crowd waits its turn | [It had passed jumps that were 2 s older](one-reservation-for-each-session.md) |
+| A node books up to 95% of its processor time, where it was 85% | [The old door let a pair admit 1,600 to 2,200 of 8,750 beside idle cores](booking-processor-time.md). A pair of 4.0.0 carries about 7,500 through a failure. The 95% was not measured apart from the counting of work that came with it |
+| An upgrade stops all nodes together, whether or not the wire changes | [Older programs harmed a newer store](bug-old-programs-harm-a-new-store.md), so they are now shut out |
+| Ingest needs twice the room in `$TMPDIR` | [The draft that lies there spares a second encoding](a-rate-for-each-title.md) |
 | A refused box keeps quiet for as long as it is told | [Refused boxes that keep trying find every lull, and overfill the node](a-crowd-at-the-door.md) |
 | A save is repeated at waits that double | [At most 11 sends in 10 s, for 25](a-place-for-each-screen.md), to a store that is behind already |
 | FFmpeg resumes by RTSP only with `&start=saved` | [The guess that resumed it put a seek a minute late](rtsp-by-tcp.md#ffmpegs-clock) |

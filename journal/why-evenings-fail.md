@@ -68,3 +68,32 @@ A node already knows when most of its servers seem to lose film, and takes that 
 
 It is the best of these attempts, and it opens again by itself, unlike [the first](bug-node-keeps-no-account-of-its-intake.md). But the sign comes only once film is lost, so the test still fails.
 Sockets that overflow on a busy machine give the same sign. It should be run on real processes before it is kept.
+
+## The same thousand evenings on two programs
+
+An engineer (a model) ran the seeds from 3200001. 4.0.0 passed 974, and 704a9876 passed 965. Both failed 21, only the newer 14, and only the older 5. Chance gives so uneven a split about one time in sixteen.
+The draws are the same. The stricter checker of `refusal` is not the cause, since all 14 break only `isolation`.
+
+Any change turns some evenings, so those 19 scenarios were run again with seeds 1 to 4.
+
+| Runs that failed | 4.0.0 | 704a9876 |
+|---|---|---|
+| The 14 that only 704a9876 failed | 26 of 56 | 29 of 56 |
+| The 5 that only 4.0.0 failed | 11 of 20 | 9 of 20 |
+
+The failures of these moved by two or more of the four: 3200554 (0 to 2), 3200607 (3 to 1), 3200880 (0 to 3).
+
+The groups below are model-labelled, from each scenario and its first violations. None was traced further, and no cure was tried. A star marks those that 4.0.0 passed.
+
+| What came before the failure | Evenings, less 3200000 |
+|---|---|
+| Every access node, or a lone one, returns from a kill or a cut | 60, 84, 241, 277, 390, 400\*, 552, 762, 880\*, 882\* |
+| An access node's link is narrowed | 118\*, 203\*, 308\*, 329, 344\*, 368, 645\*, 991\* |
+| An access node loses packets, large packets or multicast | 450, 517\*, 561, 681, 717, 781 |
+| A small cluster's lines lose 9% | 1\*, 19\*, 44, 326\* |
+| A storm on a small cluster, with no fault near it | 554\*, 825, 866, 917 |
+| A crowd reboots as one of three small servers narrows | 300 |
+| One stall in the evening's first second | 365 |
+| A lone node with a small synch buffer refuses newcomers | 555 |
+
+A full lone node that is cut from its servers for 2 s has late gaps if its synch buffer holds a second for each stream, with boxes of 4, 8 or 44 s. With 20 s for each it has none. That is one seed of `full-lone-node-is-cut-from-its-servers`.

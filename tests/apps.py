@@ -101,6 +101,8 @@ APPS = {
       window.player = dashjs.MediaPlayer().create();
       player.updateSettings({streaming: {retryAttempts: {MediaSegment: 30, MPD: 30}}});
       player.on('error', ({error}) => failures.push(JSON.stringify(error)));
+      // If its own timer sees the end first, dash.js pauses, and the video element never ends.
+      player.on('playbackEnded', ({isLast}) => { window.ended = isLast; });
       window.chooseSound = (track) => player.setCurrentTrack(player.getTracksFor('audio')[track]);
       open(arguments[0]).then(({url, start}) => player.initialize(video, url, true, start));"""),
 }

@@ -1,6 +1,7 @@
 """`kvod capture`: a real feed, real recorders, and viewers of the programme while it grows."""
 
 import signal
+import time
 
 import pytest
 
@@ -62,6 +63,28 @@ def test_no_frame_is_lost_with_a_recorder_or_a_server_and_it_becomes_a_film(clus
     later.quit()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a start is granted on film that has yet to be stored")
+def test_the_picture_goes_on_while_a_jump_waits_for_a_late_recording(cluster, tmp_path):
+    feed, url = make_feed(tmp_path, 60, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
+    order(cluster, url)
+    with on_air(feed, url, wraps_after_s=100):
+        wait_until(lambda: frames_stored(cluster) > 20 * FPS and listed(cluster))
+        stored = frames_stored(cluster)
+        for recorder in "recorder:0", "recorder:1":
+            cluster.signal(recorder, signal.SIGSTOP)
+        try:
+            time.sleep(6)  # until the live edge has passed all that is stored
+            viewer = Watcher(cluster, 10, tmp_path / "seen.ts", "--start", 0)
+            missing = viewer.press("live", "gap")
+            viewer.process.kill()
+        finally:
+            for recorder in "recorder:0", "recorder:1":
+                cluster.signal(recorder, signal.SIGCONT)
+    if missing < stored:
+        pytest.fail(f"frame {missing} was not shown, though {stored} were stored")
+
+
 def test_a_broadcast_by_rtp_is_encoded_and_plays_in_the_page_and_by_hls(cluster, tmp_path):
     feed, url = make_feed(tmp_path, 120, BROADCAST), f"rtp://{free_group(cluster)}"
     site = f"http://{cluster.nodes['gateway:0']['second_address']}"
@@ -98,6 +121,9 @@ def test_a_broadcast_by_rtp_is_encoded_and_plays_in_the_page_and_by_hls(cluster,
         assert runs_of(so_far) == [range(len(so_far))]
         assert_sound_in_step(tmp_path / "so-far.ts", len(so_far) // FPS)
         cluster.kvod("capture", "stop", TITLE)
+        # The players that left without a word may only be paused, until their viewings are ended.
+        for subscriber in range(20, 25):
+            cluster.kvod("subscriber", "block", subscriber)
         wait_until(lambda: not cluster.json("capture", "list")["captures"])
     assert not cluster.json("titles")["titles"]
     wait_until(lambda: not list(cluster.folder.glob("server-*/*.recording")))

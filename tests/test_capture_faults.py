@@ -205,6 +205,125 @@ def test_a_backlog_outlasts_the_kill_of_both_recorders(cluster, tmp_path, state)
     wait_until(lambda: not list(cluster.folder.glob("recorder-*/*")))
 
 
+def test_spares_write_no_slates_over_the_backlog_of_recorders_that_reboot(tmp_path):
+    seconds = 10
+    with machines(tmp_path, recorders=4) as cluster:
+        film, url = make_feed(tmp_path, seconds + 2, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
+        order(cluster, url)
+        with on_air(film, url, 100) as sender:
+            wait_until(lambda: listed(cluster))
+            cluster.switch_off("server:1", "server:2")
+            sender.wait()
+        cluster.switch_off(*RECORDERS)
+        cluster.switch_on("server:1", "server:2")
+        wait_until(lambda: all(figures(cluster, number, "blocks").get(TITLE) for number in (2, 3)))
+        time.sleep(5)  # in which they would have written some
+        cluster.switch_on_and_wait(*RECORDERS)
+        wait_until(lambda: figures(cluster, 2, "blocks")[TITLE] * 12 >= seconds * FPS
+                   and not any(figures(cluster, number, "blocks") for number in (0, 1)))
+        cluster.kvod("capture", "stop", TITLE)
+        assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
+
+
+@pytest.mark.parametrize("spares", [0, 2])
+def test_the_recorder_that_is_back_first_writes_no_slates_over_its_twins_backlog(tmp_path, spares):
+    def is_missed(node):
+        if spares:
+            return node not in json.dumps(orders(cluster)[TITLE]["feeds"])
+        return f"lacks {node}" in json.dumps(cluster.status("recorder:1"))
+
+    seconds = 10
+    with machines(tmp_path, recorders=2 + spares) as cluster:
+        film, url = make_feed(tmp_path, seconds + 2, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
+        order(cluster, url)
+        with on_air(film, url, 100) as sender:
+            wait_until(lambda: listed(cluster))
+            cluster.switch_off("server:1", "server:2", "recorder:0")
+            sender.wait()
+        wait_until(lambda: is_missed("recorder:0"))
+        wait_until(lambda: "no picture" in json.dumps(cluster.status("recorder:1")))
+        cluster.switch_off("recorder:1")
+        wait_until(lambda: not spares or is_missed("recorder:1"))
+        cluster.kvod("capture", "stop", TITLE)
+        cluster.switch_on_and_wait("server:1", "server:2", "recorder:0")
+        time.sleep(8)  # in which it would have written some
+        cluster.switch_on("recorder:1")
+        assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
+
+
+def test_stop_keeps_a_programme_that_only_replaced_recorders_have(tmp_path, film):
+    with machines(tmp_path, recorders=4) as cluster:
+        cluster.switch_off("server:1", "server:2")
+        url = f"udp://{free_group(cluster)}"
+        order(cluster, url)
+        send(film, url)
+        wait_until(lambda: all("no picture" in json.dumps(cluster.status(node))
+                               for node in RECORDERS))
+        cluster.switch_off(*RECORDERS)
+        wait_until(lambda: all(TITLE in figures(cluster, number, "blocks") for number in (2, 3))
+                   and orders(cluster)[TITLE]["state"] == "no feed")
+        cluster.kvod("capture", "stop", TITLE)
+        cluster.switch_on("server:1", "server:2", *RECORDERS)
+        assert pictures_of_the_film(cluster) == SENT
+
+
+def test_recorders_that_restart_while_the_store_is_down_go_on_recording(cluster, film):
+    url = f"udp://{free_group(cluster)}"
+    order(cluster, url)
+    wait_until(lambda: len(list(cluster.folder.glob("recorder-*/orders.kvod"))) == 2)
+    cluster.switch_off(*MEMBERS[1:], *RECORDERS)
+    cluster.switch_on(*RECORDERS)
+    wait_until(lambda: all(TITLE in figures(cluster, number, "blocks") for number in (0, 1)))
+    send(film, url)
+    cluster.switch_on(*MEMBERS[1:])
+    wait_until(lambda: frames_stored(cluster) >= len(SENT))
+    cluster.kvod("capture", "stop", TITLE)
+    assert pictures_of_the_film(cluster) == SENT
+
+
+def test_recorders_that_start_with_no_member_to_tell_the_date_lose_nothing(cluster, film):
+    url = f"udp://{free_group(cluster)}"
+    order(cluster, url)
+    wait_until(lambda: len(list(cluster.folder.glob("recorder-*/orders.kvod"))) == 2)
+    cluster.switch_off(*MEMBERS, *RECORDERS)
+    cluster.switch_on(*RECORDERS)
+    wait_until(lambda: all(TITLE in figures(cluster, number, "blocks") for number in (0, 1)))
+    with on_air(film, url, 100) as sender:
+        time.sleep(SECONDS / 2)
+        cluster.switch_on(*MEMBERS)
+        sender.wait()
+    wait_until(lambda: frames_stored(cluster) >= len(SENT))
+    cluster.await_members()
+    cluster.kvod("capture", "stop", TITLE)
+    assert pictures_of_the_film(cluster) == SENT
+
+
+def test_a_programme_that_is_only_in_the_spools_is_recorded_after_its_end(cluster, film):
+    url = f"udp://{free_group(cluster)}"
+    order(cluster, url)
+    cluster.switch_off(*MEMBERS)  # so that no recorder can note what it holds
+    send(film, url)
+    wait_until(lambda: all("no picture" in json.dumps(cluster.status(node)) for node in RECORDERS))
+    cluster.switch_off(*RECORDERS)
+    cluster.switch_on(*MEMBERS)
+    cluster.await_members()
+    cluster.kvod("capture", "stop", TITLE)
+    time.sleep(7)  # so that the recorders come back when the order needs its feed no more
+    cluster.switch_on(*RECORDERS)
+    assert pictures_of_the_film(cluster) == SENT
+
+
+def test_a_recorder_stops_when_it_is_told_to_though_every_other_node_hangs(cluster, film):
+    url = f"udp://{free_group(cluster)}"
+    for number in range(6):
+        order(cluster, url, name=f"Programme {number}")
+    with held_up(cluster, *MEMBERS, "server:0", "server:1", "server:2"):
+        send(film, url)
+        cluster.running["recorder:0"].terminate()
+        assert cluster.running["recorder:0"].wait(timeout=20) == 0
+        del cluster.running["recorder:0"]
+
+
 def test_an_old_disk_and_one_that_was_away_wait_for_the_third_voter(cluster, tmp_path):
     seconds = 12
     film, url = make_feed(tmp_path, seconds, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
@@ -322,6 +441,29 @@ def test_keep_lets_a_viewer_finish(cluster, film, tmp_path):
     viewer.press("play", "playing")
     assert viewer.await_notice("closed")["text"] == "The end"
     wait_until(lambda: not orders(cluster) and not cluster.json("titles")["titles"])
+
+
+def test_keep_waits_for_a_viewer_who_is_cut_off(cluster, film, tmp_path):
+    def retired():
+        return [title["retired"] for title in cluster.json("titles")["titles"]]
+
+    record(cluster, film, "--keep", 0)
+    viewer = Watcher(cluster, 10, tmp_path / "seen.ts", "--start", 0)
+    viewer.press("pause", "paused")
+    wait_until(lambda: cluster.json("subscriber", "show", 10)["positions"])
+    viewer.process.send_signal(signal.SIGSTOP)
+    try:
+        wait_until(lambda: not cluster.json("sessions", 10)["sessions"])
+        cluster.kvod("capture", "stop", TITLE)
+        wait_until(lambda: retired() in ([], [True]))
+        time.sleep(6)  # in which each recorder tries again
+        assert retired() == [True]
+        viewer.process.send_signal(signal.SIGCONT)
+        viewer.press("play", "playing")
+        assert viewer.await_notice("closed")["text"] == "The end"
+    finally:
+        viewer.process.kill()
+    wait_until(lambda: not orders(cluster) and not retired())
 
 
 def test_commands_go_by_the_present_name_and_all_count_when_given_at_once(cluster, film):

@@ -54,7 +54,7 @@ def extend_behind_a_recorders_back(folder, length):
                            for member in MEMBERS))
             if not extend(cluster, ends_after):
                 return False
-            wait_until(lambda: frames_stored(cluster) > (length + 1) * FPS)
+            wait_until(lambda: frames_stored(cluster) > (length + 1) * FPS, length + 60)
             cluster.drop()
             sender.wait()
         wait_until(lambda: frames_stored(cluster) > (length + 15) * FPS)

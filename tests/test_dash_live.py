@@ -31,9 +31,13 @@ def assert_it_plays_from_the_edge_to_the_end(cluster, player):
     assert player.watch_past(stored + FPS)[0] > 4 * FPS
     cluster.kvod("capture", "stop", TITLE)
     trouble = "failures.join() + (document.getElementById('problem')?.textContent ?? '')"
-    wait_until(lambda: player.run(f"return video.ended || {trouble}"))
+    wait_until(lambda: player.run(f"return video.ended || window.ended || {trouble}"))
     assert player.run(f"return [video.played.length, {trouble}]") == [1, ""]
-    assert player.pause_and_look() == listed(cluster)["frames"] - 1
+    frames = listed(cluster)["frames"]
+    assert round(player.run("return video.played.end(0)") * FPS) == frames
+    # When dash.js ends a film by itself, it may step back half a second as it pauses.
+    player.run(f"if (!video.ended) video.currentTime = {(frames - 0.5) / FPS}")
+    assert player.pause_and_look() == frames - 1
 
 
 @pytest.mark.parametrize("name", APPS)

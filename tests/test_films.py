@@ -12,6 +12,7 @@ import pytest
 
 from film_checks import SMALL_STREAMS, make_small_film
 from harness import Cluster, wait_until
+from players import Fetcher, hls_url
 from viewing import TITLE, Watcher
 
 SERVERS = ["server:0", "server:1", "server:2"]
@@ -107,6 +108,21 @@ def test_a_film_in_demand_gets_more_copies_by_itself(tmp_path, film):
             Watcher(cluster, seat + 1, tmp_path / f"{seat}.ts", "--start", 500 * seat)
         wait_until(lambda: titles(cluster)[TITLE]["copies"] > 3)
         assert titles(cluster)[TITLE]["least_copies"] == 3
+
+
+def test_a_purge_waits_for_a_paused_player_that_has_no_session(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "paused.mp4", 90))
+    url = hls_url(cluster, 31, title="paused")
+    player = wait_until(lambda: (tried := Fetcher(url)).status == 200 and tried)
+    player.read("0-0.ts", "0-1.ts")
+    wait_until(lambda: cluster.json("subscriber", "show", 31)["positions"])
+    player.connection.close()
+    cluster.kvod("titles", "retire", "paused")
+    wait_until(lambda: not cluster.json("sessions", "--title", "paused")["sessions"])
+    assert "subscriber 31" in cluster.kvod("titles", "purge", "paused", expect=1).stderr
+    player.read("0-2.ts")
+    player.get(f"{player.folder}/leave?at=1")
+    wait_until(lambda: cluster.kvod("titles", "purge", "paused", expect=None).returncode == 0)
 
 
 def test_a_purge_takes_one_title_and_never_from_a_viewer(cluster, film, short, tmp_path):

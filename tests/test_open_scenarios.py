@@ -191,6 +191,20 @@ def test_tapping_skip_on_a_slow_line_loses_no_film(tmp_path):
     scenario(tmp_path, "tapping-skip-on-a-slow-line", [1], {"isolation"})
 
 
+def test_a_small_title_on_a_slow_line_has_no_gap_after_skips(tmp_path):
+    for kbps in 130, 160, 260:
+        for seed in range(1, 4):
+            breaks(tmp_path, {"isolation", "refusal"}, OPEN / "small-title-on-a-slow-line.toml",
+                   *settings(f"seed={seed}", f"catalog.bitrate_kbps={kbps}"))
+            assert report(tmp_path)["gap_frames"] == 0
+            assert report(tmp_path)["line_overruns"] == 0
+
+
+@open_bug("skips stall a small title on a line that barely carries it")
+def test_a_small_title_on_a_slow_line_does_not_stall_at_skips(tmp_path):
+    on_every_seed(tmp_path, "small-title-on-a-slow-line", [1], {"isolation", "refusal"})
+
+
 @open_bug("two nodes send to a box that tries a peer")
 def test_boxes_that_try_a_peer_keep_a_full_service_group_within_its_budget(tmp_path):
     for seed in range(1, 17):
@@ -238,3 +252,16 @@ def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, seed):
 def test_an_evening_with_a_narrowed_link_keeps_its_promises_on_every_seed(tmp_path):
     scenario(tmp_path, "narrowed-link", [890132], {"isolation"})
     on_every_seed(tmp_path, "narrowed-link", [], {"isolation", "refusal"})
+
+
+@open_bug("its synch buffer holds only a second for each stream")
+def test_a_full_lone_node_has_no_gap_soon_after_a_short_cut_from_its_servers(tmp_path):
+    on_every_seed(tmp_path, "full-lone-node-is-cut-from-its-servers", [], {"isolation"})
+
+
+@open_bug("a full service group has room for few starts at a time")
+def test_no_jump_waits_20_seconds_in_a_full_service_group(tmp_path):
+    for seed in SEEDS:
+        breaks(tmp_path, set(), OPEN / "jumps-in-a-full-service-group.toml",
+               *settings(f"seed={seed}"))
+        assert report(tmp_path)["control_ms"]["max"] < 20_000

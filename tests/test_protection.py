@@ -156,6 +156,32 @@ def test_the_page_plays_it_by_eme(cluster, tmp_path):
         assert video.pause_and_look() == FRAMES - 1 and page.text("#problem") == [""]
 
 
+def test_a_reload_goes_on_with_a_renamed_film_whose_name_another_has_taken(cluster, tmp_path):
+    def publish(seconds):
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{seconds}.mp4", seconds),
+                     "--name", "Almanac", "--id", f"almanac-{seconds}", "--protect")
+        wait_until(lambda: f"PT{seconds}.".encode() in fetch(newcomer)[1])
+
+    def length():
+        return wait_until(lambda: driver.execute_script(
+            "return document.getElementById('plain').duration || 0"))
+
+    newcomer = dash_url(cluster, next(subscribers), title="Almanac")
+    publish(12)
+    with chromium() as driver:
+        page = Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", tmp_path)
+        page.visit(f"/#token={token(cluster, next(subscribers), '--film', 'almanac-12')}")
+        page.one("#films .resume").click()
+        assert round(length()) == 12
+        playing = driver.execute_script("return history.state") | {"rest": False}
+        cluster.kvod("titles", "rename", "Almanac", "Annals")
+        publish(4)
+        driver.execute_script("document.getElementById('plain').onpause = null;"
+                              "history.replaceState(arguments[0], '')", playing)
+        driver.refresh()
+        assert round(length()) == 12
+
+
 def test_a_licence_needs_a_viewing_of_that_film_and_a_subscriber_who_is_not_blocked(
         cluster, tmp_path):
     cluster.kvod("ingest", make_small_film(tmp_path / "other.mp4", 4), "--protect")

@@ -71,6 +71,10 @@ def test_nodes_whose_film_goes_by_several_threads_break_no_promise(tmp_path):
     kvod("run", scenario, "--out", tmp_path, *settings("cluster.lanes=2"))
     assert set(report(tmp_path)["violations"].values()) == {0}
     assert len(history(tmp_path, "moved")) >= 10
+    usage = [line for line in history(tmp_path, "usage") if line["node"].startswith("access")]
+    assert {line["cores"] for line in usage} == {len(os.sched_getaffinity(0))}
+    busiest = sum(line.get("busiest_thread", 0) for line in usage)
+    assert 0 < busiest < sum(line["cpu_cores"] for line in usage)
 
 
 def test_cuts_and_lost_disks_bite_and_break_no_promise(tmp_path):

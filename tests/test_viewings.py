@@ -4,6 +4,7 @@ import base64
 import contextlib
 import itertools
 import json
+import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,11 +12,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from film_checks import ffmpeg, ffprobe, make_film, make_small_film
-from harness import wait_until
+from harness import Cluster, wait_until
 from players import (CableBox, Fetcher, Libavformat, PageSocket, connect, frozen, hls_url,
                      records_of, restart_gateway, rtsp_url, save_place, stored_place, unfinished,
                      unplug)
-from viewing import (FPS, FRAMES, TITLE, counter_film, decode_numbers, ingest_counter_film,
+from viewing import (FPS, FRAMES, TITLE, Watcher, counter_film, decode_numbers, ingest_counter_film,
                      sessions, token)
 
 LAST = FRAMES // 24 - 1
@@ -452,6 +453,149 @@ def test_an_rtsp_url_gives_the_new_master_unless_its_player_goes_on_at_a_time(cl
     assert length_played(176, 0) == 12, "another film of that name is no new master"
 
 
+def test_an_rtsp_url_means_a_new_viewing_once_its_film_has_ended(cluster, tmp_path):
+    def length_played(url, start=0):
+        with CableBox(url) as box:
+            assert box.ask("PLAY", Range=f"npt={start}-") == 200
+            length = float(box.headers["Range"].split("-")[1])
+            while not box.ended:
+                box.read_packet()
+            return length
+
+    def publish(length):
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{length}.mp4", length),
+                     "--name", "news", "--id", f"news-{length}")
+        box = CableBox(rtsp_url(cluster, 184, title="news"))
+        wait_until(lambda: box.ask("DESCRIBE") == 200 and f"0-{length}.".encode() in box.body)
+
+    url, other = (rtsp_url(cluster, subscriber, title="news") for subscriber in (185, 1185))
+    publish(2)
+    assert length_played(url) == length_played(other) == 2
+    cluster.kvod("titles", "retire", "news")
+    publish(1)
+    assert length_played(url) == length_played(other, start=0.5) == 1
+
+
+def test_an_rtsp_url_keeps_a_renamed_film_only_while_its_viewing_is_open(cluster, tmp_path):
+    def length_played(subscriber):
+        with CableBox(urls[subscriber]) as box:
+            assert box.ask("PLAY", Range="npt=2-") == 200
+            length = float(box.headers["Range"].split("-")[1])
+            wait_until(lambda: box.watch(0.2) or stored_place(cluster, subscriber) is not None)
+            return length
+
+    def publish(length):
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{length}.mp4", length),
+                     "--name", "daily", "--id", f"daily-{length}")
+        box = CableBox(rtsp_url(cluster, 1186, title="daily"))
+        wait_until(lambda: box.ask("DESCRIBE") == 200 and f"0-{length}.".encode() in box.body)
+
+    stays, goes_on, is_far = 1187, 1188, 1189
+    urls = {each: rtsp_url(cluster, each, title="daily") for each in (stays, goes_on, is_far)}
+    publish(73)
+    assert length_played(stays) == length_played(goes_on) == length_played(is_far) == 73
+    for each in goes_on, is_far:
+        wait_until(lambda: not cluster.json("sessions", each)["sessions"])
+        save_place(cluster, each, 100)
+    cluster.kvod("titles", "rename", "daily", "yesterday")
+    publish(67)
+    assert (length_played(stays), length_played(goes_on)) == (73, 67)
+
+    with CableBox(urls[is_far]) as box:
+        assert box.ask("PLAY", Range="npt=71-") == 200
+        while not box.ended:
+            box.read_packet()
+    wait_until(lambda: not cluster.json("sessions", is_far)["sessions"])
+    positions = cluster.json("subscriber", "show", is_far)["positions"]
+    assert not any(position["screens"][0]["finished"] for position in positions)
+
+
+class Unattended(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(raises=Unattended, strict=True, reason="it asks as one does after an outage")
+def test_a_player_that_starts_after_its_session_has_ended_counts_for_its_household(cluster):
+    def saved():
+        return cluster.json("subscriber", "show", 186)["positions"]
+
+    player = Fetcher(hls_url(cluster, 186))
+    player.connection.close()
+    wait_until(lambda: not is_watching(cluster, 186))
+    for number in range(LAST):
+        player.read(f"0-{number}.ts?CMCD=bl%3D{min(number, 2) * 960}")
+        if positions := saved():
+            break
+    [place] = positions[0]["screens"]
+    if place["unattended"]:
+        raise Unattended
+
+
+def replace_under_rtsp_viewings(cluster, old, new, urls):
+    """The title is named after `old`. Each of the URLs has played it, with no TEARDOWN."""
+    def described():
+        box = CableBox(newcomer)
+        return box.ask("DESCRIBE") == 200 and box.body
+
+    cluster.kvod("ingest", old)
+    newcomer = rtsp_url(cluster, 180, title=old.stem)
+    before = wait_until(described)
+    for url in urls:
+        with CableBox(url) as box:
+            assert box.ask("PLAY", Range="npt=0-") == 200
+    cluster.kvod("ingest", new, "--name", old.stem, "--replace", "--places", "keep")
+    wait_until(lambda: described() not in (before, False))
+
+
+@pytest.mark.parametrize("dubbed", ["old", "new"])
+def test_an_rtsp_urls_audio_track_is_of_the_master_that_it_plays(cluster, tmp_path, dubbed):
+    masters = {}
+    for which, seconds in ("old", 12), ("new", 8):
+        masters[which] = tmp_path / f"{which}-of-dubbed-{dubbed}.mp4"
+        ffmpeg("-i", make_small_film(tmp_path / f"{which}.mp4", seconds), "-map", 0,
+               *(["-map", "0:a"] if which == dubbed else []), "-c", "copy", masters[which])
+    urls = {"old": rtsp_url(cluster, 181, title=masters["old"].stem),
+            "new": rtsp_url(cluster, 182, title=masters["old"].stem)}
+    replace_under_rtsp_viewings(cluster, *masters.values(), urls.values())
+    for which, start in ("old", 2), ("new", 0):
+        with CableBox(urls[which] + "&audio=1") as box:
+            assert box.ask("PLAY", Range=f"npt={start}-") == (200 if which == dubbed else 404)
+
+
+class OtherLength(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(raises=OtherLength, strict=True, reason="only the PLAY says which is meant")
+def test_rtsp_describes_the_master_that_its_player_goes_on_in(cluster, tmp_path):
+    url = rtsp_url(cluster, 183, title="long")
+    replace_under_rtsp_viewings(cluster, make_small_film(tmp_path / "long.mp4", 12),
+                                make_small_film(tmp_path / "short.mp4", 8), [url])
+    with CableBox(url) as box:
+        assert box.ask("DESCRIBE") == 200
+        described = box.body
+        assert box.ask("PLAY", Range="npt=2-") == 200
+        assert box.headers["Range"].endswith("-12.000")
+    if b"npt=0-12.000" not in described:
+        raise OtherLength
+
+
+def test_status_tells_of_room_that_is_kept_for_a_player_with_no_session(tmp_path):
+    def says_so():
+        return "0 viewers, room kept for 1 who" in cluster.kvod("status", expect=None).stdout
+
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.kvod("ingest", make_small_film(tmp_path / "film.mp4", 12), "--name", TITLE)
+        url = hls_url(cluster, 1)
+        wait_until(lambda: Fetcher(url).status == 200)
+        Fetcher(url).read(*segments(range(3)))
+        restart_gateway(cluster)
+        wait_until(says_so)
+        cluster.kvod("watch", TITLE, "--subscriber", 1, "--start", 0, "--output", os.devnull,
+                     input="quit\n")
+        assert "room kept" not in cluster.kvod("status", expect=None).stdout
+
+
 def test_an_hls_player_behind_a_proxy_that_keeps_no_connection_finishes_its_film(cluster):
     first = LAST - 9
     player = Fetcher(hls_url(cluster, 76) + f"&start={first * 24 / FPS}")
@@ -533,6 +677,28 @@ def test_an_rtsp_player_that_reached_the_end_keeps_its_grant(cluster, tmp_path):
     wait_until(lambda: Fetcher(hls_url(cluster, 9004, title="fleet")).status == 404)
     with CableBox(url) as box:
         assert box.ask("PLAY", Range="npt=0-") == 200
+
+
+def test_an_rtsp_player_that_resumes_at_the_last_frame_finishes_the_film(cluster, tmp_path):
+    def is_finished():
+        [position] = cluster.json("subscriber", "show", 9105)["positions"]
+        return position["screens"][0]["finished"]
+
+    cluster.kvod("ingest", make_small_film(tmp_path / "tail.mp4", 93))
+    viewer = Watcher(cluster, 9105, tmp_path / "seen.ts", "--start", 30 * FPS, title="tail")
+    viewer.await_notice("saved")
+    viewer.quit()
+    cluster.kvod("ingest", make_small_film(tmp_path / "docked.mp4", 23), "--name", "tail",
+                 "--replace", "--places", "keep")
+    url = rtsp_url(cluster, 9105, title="tail")
+    look = CableBox(url)
+    wait_until(lambda: look.ask("DESCRIBE") == 200 and b"0-23." in look.body)
+    assert not is_finished()
+    with CableBox(url + "&start=saved") as box:
+        assert box.ask("PLAY", Range="npt=0-") == 200
+        while not box.ended:
+            box.read_packet()
+    wait_until(is_finished)
 
 
 def test_an_rtsp_pause_calls_off_a_play_that_waits(cluster):

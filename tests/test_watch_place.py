@@ -192,6 +192,42 @@ for _ in $(/usr/bin/seq {12 if paused == "true" else 100}); do /bin/sleep 1; don
     assert ended.exists() == (paused == "true")
 
 
+def watch_in_ffplay(cluster, folder, monkeypatch, subscriber, start, script):
+    """The script stands in for it."""
+    (folder / "ffplay").write_text(f"#!/bin/sh\nexec >/dev/null 2>&1\n{script}\n")
+    (folder / "ffplay").chmod(0o755)
+    monkeypatch.setattr(cluster, "environment",
+                        {"KVOD_CLUSTER": str(cluster.file), "PATH": str(folder)})
+    cluster.kvod("watch", TITLE, "--subscriber", subscriber, "--start", start,
+                 stdin=subprocess.DEVNULL)
+
+
+class WaitedFor(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(raises=WaitedFor, strict=True, reason="ffplay does not say that it is paused")
+def test_an_ffplay_that_hangs_at_the_films_end_is_killed(cluster, tmp_path, monkeypatch):
+    ended = tmp_path / "ended"
+    watch_in_ffplay(cluster, tmp_path, monkeypatch, 133, 2980,
+                    f"/bin/cat; for _ in $(/usr/bin/seq 12); do /bin/sleep 1; done; : >{ended}")
+    if ended.exists():
+        raise WaitedFor
+
+
+class SavedUnseen(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(raises=SavedUnseen, strict=True, reason="only its pipe tells where ffplay is")
+def test_film_that_ffplay_has_only_read_is_not_saved(cluster, tmp_path, monkeypatch):
+    watch_in_ffplay(cluster, tmp_path, monkeypatch, 134, 1000,
+                    f"{shutil.which('ffmpeg')} -analyzeduration 200000 -f mpegts -i -"
+                    f" -an -frames:v {2 * FPS} -f null -")
+    if any(place["frame"] > 1000 for place in cluster.json("subscriber", "show", 134)["positions"]):
+        raise SavedUnseen
+
+
 def test_it_takes_the_longest_token_and_refuses_a_longer_line(cluster):
     labels = [word for n in range(31) for word in ("--allow", f"label-{n}")]
     longest = token(cluster, 4, *labels, "--film", TITLE)

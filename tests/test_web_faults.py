@@ -470,6 +470,32 @@ def test_a_page_that_wakes_counts_only_for_its_own_screen(cluster, page):
     assert wait_until(own_place)[0]["unattended"]
 
 
+def test_play_after_the_end_opens_the_master_that_replaced_a_purged_one(cluster, page, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "first.mp4", 3), "--name", "Redone")
+    page.visit(f"/#token={token(cluster, 163, '--film', 'Redone')}")
+    page.press("#films li:last-child .start", "closed")
+    cluster.kvod("ingest", make_small_film(tmp_path / "second.mp4", 37), "--name", "Redone",
+                 "--replace", "--places", "keep")
+    cluster.kvod("titles", "purge", "Redone", "--force")
+    time.sleep(1)  # for the nodes to hear of it
+    page.one("#toggle").click()
+    wait_until(lambda: page.text("#clock")[0].endswith("/ 0:00:37"))
+
+
+def test_from_start_is_not_shifted_though_the_list_is_older_than_the_master(cluster, page,
+                                                                            tmp_path):
+    def shown():
+        return int(page.one("#picture").get_attribute("data-frame") or 0)
+
+    cluster.kvod("ingest", make_small_film(tmp_path / "cut.mp4", 23), "--name", "Third cut")
+    page.visit(f"/#token={token(cluster, 162, '--film', 'Third cut')}")
+    page.one("#films li:last-child .start")
+    cluster.kvod("ingest", make_small_film(tmp_path / "uncut.mp4", 63), "--name", "Third cut",
+                 "--replace", "--places", "shift:40")
+    page.press("#films li:last-child .start", "playing")
+    assert wait_until(shown) < 40 * FPS
+
+
 def test_a_page_that_was_left_paused_follows_a_shift_of_places(cluster, page, tmp_path):
     cluster.kvod("ingest", make_small_film(tmp_path / "cut.mp4", 20), "--name", "Another cut")
     page.visit(f"/#token={token(cluster, 62, '--film', 'Another cut')}")

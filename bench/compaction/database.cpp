@@ -176,7 +176,7 @@ void make_up_positions(const Contents& contents, Packer& packer, Date now) {
                    .sequence = 500,
                    .frame = 90'000,
                    .date = saved_at,
-                   .closing = true,
+                   .parting = store::Parting::kClosed,
                    .touched = saved_at},
                   saved_at);
       packer.add({keys::of(Viewing{SubscriberId{subscriber}, TitleId{mix(index)}}), encode(record)},

@@ -5,6 +5,7 @@
 #include <future>
 #include <random>
 
+#include "film/capture/orders.h"
 #include "savers.h"
 #include "service/store/backup/archive.h"
 #include "service/store/backup/offers.h"
@@ -291,6 +292,42 @@ TEST_F(Backup, TitlesAreListedRetiredAndPurged) {
   EXPECT_EQ(titles({"retire", "Amélie"})[0]["retired"], true);
   EXPECT_THAT(titles({"purge"}), SizeIs(2));
   EXPECT_THAT(titles({"list"}), SizeIs(0));
+}
+
+// Recorders act on an order at once. They would record one that was called off, and would take an
+// edition that is not back yet for erased, and then forget its `--keep`.
+TEST(OrdersToRecord, AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalledOff) {
+  capture::Order order;
+  order.set_id(7);
+  order.set_name("News");
+  order.set_key(std::string(sizeof(Key), 'k'));
+  order.add_feeds();
+  order.set_from_ms(1'800'000'000'000);
+  order.set_until_ms(order.from_ms() + 60'000);
+  RealStore lost(1);
+  capture::Orders orders(lost.start_all().config());
+  orders.add(order);
+  Catalog(lost.config(), kPatience).publish(make_title(1, "A film"));
+  back_up(lost.config(), lost.scratch("backup"));
+  orders.amend(order.id(), [](capture::Order& stored) { stored.set_called_off(true); });
+
+  RealStore fresh(1);
+  Client client(fresh.start_all().config(), kPatience);
+  // The nodes remember its mark.
+  Client(lost.config(), kPatience).scan(keys::kPurged, 0, [&](const Entry& mark) {
+    client.commit({put(mark.key, mark.value)});
+  });
+  EXPECT_THAT(kvod(fresh, {"restore", lost.scratch("backup")}), HasSubstr("News"));
+  EXPECT_TRUE(capture::Orders(fresh.config()).find(order.id()).value().called_off());
+  const std::string key = capture::Orders::key_of(order.id());
+  const std::int64_t before = client.read(key).value().revision - 1;
+  const auto count_before = [&](std::string_view prefix) {
+    int count = 0;
+    client.scan(prefix, before, [&](const Entry&) { ++count; });
+    return count;
+  };
+  EXPECT_EQ(count_before(keys::kCaptures), 0);
+  EXPECT_EQ(count_before(keys::kFilms), 1);
 }
 
 }  // namespace

@@ -113,7 +113,7 @@ TYPED_TEST(Contract, ResumesOnAnotherNodeFromWhatWasSaved) {
   EXPECT_TRUE(second.grant.value().is_open());
 
   Save closing = position(2, 1, 77);
-  closing.closing = true;
+  closing.parting = Parting::kClosed;
   closing.grant = StoredGrant{.viewing = 1, .end = SessionEnd::kQuit};
   const Date before = closing.date = this->date();
   this->save(1, closing);

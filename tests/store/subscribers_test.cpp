@@ -1,9 +1,11 @@
 // What is kept of subscribers, and for how long.
 #include "service/store/subscribers/subscribers.h"
 
+#include "film/capture/finish.h"
 #include "real_store.h"
 #include "savers.h"
 #include "service/store/backup/backup.h"
+#include "service/store/catalog/catalog.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
 #include "service/store/sessions/etcd_session_store.h"
@@ -101,6 +103,78 @@ TEST_F(Keeping, AnOlderBackupBringsBackNobodyWhoWasForgottenHoweverLongAgo) {
     }
     EXPECT_THAT(listed(restored), ElementsAre(raw(kBob)));
   }
+}
+
+class Retired : public Keeping {
+ protected:
+  Retired() { edition_.retired_at = now_.time_since_epoch(); }
+
+  StoredGrant open() const {
+    return {.ends = now_ + 11h, .session_began = now_ - 1h, .edition = edition_.id};
+  }
+  void hold(SubscriberId subscriber, const StoredGrant& grant) {
+    add_viewing(subscriber, raw(edition_.viewings_id()), {.grants = {{0, grant}}});
+  }
+  std::optional<SubscriberId> viewer(SubscriberId likely = {}) {
+    const auto found = subscribers_.find_viewers({&edition_}, likely);
+    return found.empty() ? std::nullopt : std::optional(found.at(edition_.id));
+  }
+
+  Title edition_{.id = TitleId{5}, .retired = true};
+};
+
+TEST_F(Retired, AnEditionHasAViewerWhileAGrantForItIsOpen) {
+  const auto viewer_with = [&](auto StoredGrant::* field, auto value) {
+    StoredGrant grant = open();
+    grant.*field = value;
+    hold(kAnn, grant);
+    return viewer();
+  };
+  EXPECT_EQ(viewer_with(&StoredGrant::edition, edition_.id), kAnn);
+  EXPECT_EQ(viewer_with(&StoredGrant::edition, TitleId{}), kAnn) << "as 4.0.0 stored it";
+  EXPECT_EQ(viewer_with(&StoredGrant::edition, TitleId{6}), std::nullopt);
+  EXPECT_EQ(viewer_with(&StoredGrant::end, SessionEnd::kQuit), std::nullopt);
+  EXPECT_EQ(viewer_with(&StoredGrant::ends, now_ - 1min), std::nullopt);
+  EXPECT_EQ(viewer_with(&StoredGrant::ends, now_ + 1000h), std::nullopt) << "it is misdated";
+  hold(kAnn, open());
+  edition_.retired_at -= 12h + 1min;
+  EXPECT_EQ(viewer(), std::nullopt);
+}
+
+TEST_F(Retired, ABlockOrAnotherFilmOnItsScreenEndsAViewing) {
+  hold(kAnn, open());
+  hold(kBob, open());
+  for (const SubscriberId likely : {kAnn, kBob}) EXPECT_EQ(viewer(likely), likely);
+  subscribers_.block(kAnn);
+  EXPECT_EQ(viewer(kAnn), kBob);
+  ViewingRecord next;
+  next.places.merge({.began = now_ - 2min, .reached = now_ - 1min});
+  add_viewing(kBob, 9, next);
+  EXPECT_EQ(viewer(kBob), std::nullopt);
+}
+
+// The operator had put it back on view, until a moment ago.
+TEST_F(Retired, ALiveEditionWaitsForItsViewersHoweverLongAgoItsRecordingWasFinished) {
+  Catalog catalog(store_.config(), kPatience);
+  const Title live = make_title(1, "Final");
+  const Title whole = make_title(2, "Final");
+  catalog.publish(live);
+  catalog.announce(whole.id, live.film_id);
+  catalog.introduce(whole.id, live.film_key(),
+                    [&](Film& film) { film.publish(Edition::of(whole, 0)); });
+  capture::Order order;
+  order.set_id(raw(live.id));
+  order.set_finished_ms((now_ - 20h).time_since_epoch().count());
+  client_.commit({put(capture::Orders::key_of(order.id()), versioned(order))});
+  bool has_viewers = true;
+  const capture::Site site{.cluster = {store_.config()},
+                           .is_still_needed = [&](const Title&) { return has_viewers; },
+                           .agreed_date = [this] { return now_; }};
+  capture::expire(order, site);
+  EXPECT_TRUE(catalog.find(live.id));
+  has_viewers = false;
+  capture::expire(order, site);
+  EXPECT_FALSE(catalog.find(live.id));
 }
 
 TEST_F(Keeping, ForgetsAllOfOneSubscriberButABlock) {

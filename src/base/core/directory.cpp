@@ -96,7 +96,12 @@ std::vector<Title> Directory::on_offer() const {
 std::vector<ServerId> Directory::holders(TitleId id) const {
   std::vector<ServerId> stocked = copies_of(id);
   const std::size_t wanted = copies_wanted(id);
-  return stocked.empty() ? rank_servers(id, wanted) : best_of(id, std::move(stocked), wanted);
+  if (stocked.empty()) return rank_servers(id, wanted);
+  // A recording's new voters may rank below the stopped servers that they have replaced.
+  const Title* title = find(id);
+  const bool is_live = title != nullptr && title->timeline.extent.live_since;
+  const std::size_t most = is_live ? stocked.size() : wanted;
+  return best_of(id, std::move(stocked), most);
 }
 
 std::vector<ServerId> Directory::rank_servers(TitleId id, std::size_t most) const {

@@ -42,7 +42,8 @@ class Directory {
   std::vector<Title> on_offer() const;  // those that are not retired, in order of name
 
   // Who serves a title now, best first: the servers that have it, up to the number that it should
-  // have. If none says that it has, as for a generated film, those that should.
+  // have, or all of them for a live edition. If none says that it has, as for a generated film,
+  // those that should.
   std::vector<ServerId> holders(TitleId id) const;
 
   // Every server, best first: by rendezvous hashing, but with no rack twice before all have had

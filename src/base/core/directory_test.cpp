@@ -54,6 +54,15 @@ TEST_F(Placement, AServerServesATitleOnlyOnceItHasIt) {
   EXPECT_THAT(directory.holders(kFilm), ElementsAre(ranked[1], ranked[7], ranked[11]));
 }
 
+TEST_F(Placement, ARecordingIsServedByItsNewVotersWhileTheOldOnesAreStillListed) {
+  Title live{.id = kFilm, .name = "film"};
+  live.timeline.extent.live_since = Date();
+  directory.put(live);
+  for (const int rank : {0, 1, 2, 3, 4}) report(rank);
+  EXPECT_THAT(directory.holders(kFilm),
+              ElementsAre(ranked[0], ranked[1], ranked[2], ranked[3], ranked[4]));
+}
+
 TEST_F(Placement, DemandRaisesTheCopiesAndTheOperatorSetsTheLeast) {
   report(0, {.films = {kFilm}, .copies_asked = {{kFilm, 6}}});
   EXPECT_THAT(directory.keepers(kFilm), SizeIs(6));

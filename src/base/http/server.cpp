@@ -20,7 +20,7 @@ std::optional<std::uint8_t> peek(const httplib::Stream& connection) {
   return byte;
 }
 
-// A thread for each connection, so that silent ones hold up no other.
+// A thread for each connection that has spoken, so that half a request holds up no other.
 class Connections final : public httplib::TaskQueue {
  public:
   void enqueue(std::function<void()> serve) override {
@@ -34,7 +34,7 @@ class Connections final : public httplib::TaskQueue {
     try {
       open_.push_back(std::async(std::launch::async, serve));
     } catch (const std::system_error&) {
-      serve();  // the machine has no thread to spare
+      serve();  // there is no thread to spare, and the exception would end the whole node
     }
   }
   void shutdown() override { open_.clear(); }

@@ -21,6 +21,14 @@ std::string name_of(pid_t process) {
   return name;
 }
 
+std::string command_of(pid_t process) {
+  std::ifstream file(folder_of(process) / "cmdline");
+  std::string program;
+  std::string command;
+  std::getline(std::getline(file, program, '\0'), command, '\0');
+  return command;
+}
+
 std::vector<pid_t> children_of(pid_t process) {
   std::vector<pid_t> children;
   std::error_code ended;
@@ -30,14 +38,6 @@ std::vector<pid_t> children_of(pid_t process) {
     for (pid_t child = 0; file >> child;) children.push_back(child);
   }
   return children;
-}
-
-// A sibling with its children, or nobody if it is another program.
-std::vector<pid_t> family_of(pid_t sibling) {
-  if (name_of(sibling) != name_of(getpid())) return {};
-  std::vector<pid_t> family = children_of(sibling);
-  family.push_back(sibling);
-  return family;
 }
 
 // Nothing, once the process has ended.
@@ -56,6 +56,16 @@ std::optional<SiblingTimes> times_of(pid_t process, const cpu_set_t& ours) {
 }
 
 }  // namespace
+
+// A sibling with its children, or nobody if it is no part of the cluster.
+std::vector<pid_t> SiblingClocks::family_of(pid_t sibling) const {
+  const bool belongs = sibling == getpid() || (name_of(sibling) == name_of(getpid()) &&
+                                               commands_.contains(command_of(sibling)));
+  if (!belongs) return {};
+  std::vector<pid_t> family = children_of(sibling);
+  family.push_back(sibling);
+  return family;
+}
 
 void SiblingClocks::find_families() {
   std::vector<pid_t> siblings = children_of(getppid());

@@ -280,6 +280,7 @@ class Box::Impl {
     if (reopening_.title != TitleId{}) {
       if (!setup.title.shares_edition_with(reopening_.title)) return;
       setup.ticket = reopening_.grant;
+      setup.only_if_open = reopening_.only_if_open;
     }
     inquiry_.reset();
     playback_.emplace(now, std::move(setup), options_, hub_, uplink_, observer_);

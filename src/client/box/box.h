@@ -71,7 +71,8 @@ struct Options {
 // How a viewing goes on in a new session, in this box or in another with the same screen's token.
 struct Reopening {
   TitleId title{};
-  std::string grant;  // from Observer::granted; with none, the viewer is a newcomer
+  std::string grant;          // from Observer::granted; with none, the viewer is a newcomer
+  bool only_if_open = false;  // an ended grant is refused, where it would make a newcomer
 };
 
 enum class Opening : std::uint8_t {

@@ -56,6 +56,20 @@ class Viewing : public Household {
     run(70s);
     return dead.grants.back();
   }
+  // The same viewing has just been opened at another node. Returns both sessions' grants.
+  std::pair<std::string, std::string> say_goodbye_after(Opening opening) {
+    Home& earlier = watch(for_a_player(0));
+    play_for(earlier, 4s);
+    Home& later = homes.emplace_back(*this, for_a_player(1));
+    later.box.reopen(now, {kFilm, earlier.grants.at(0)}, 120, opening);
+    run(500ms);
+    EXPECT_EQ(earlier.ending, std::nullopt);
+    earlier.box.close(now);
+    run(10s);
+    later.box.close(now, CloseReason::kSuspended);
+    run(1s);
+    return {earlier.grants.at(0), later.grants.back()};
+  }
   Home& come_back(const std::string& grant, Opening opening = Opening::kReconnect) {
     Home& player = homes.emplace_back(*this, for_a_player(1));
     player.box.reopen(now, {kFilm, grant}, 120, opening);
@@ -303,6 +317,46 @@ TEST_F(Viewing, IsNotEndedByALookAtAnotherGateway) {
   EXPECT_TRUE(plays(come_back(earlier.grants.at(0))));
 }
 
+TEST_F(Viewing, EndsAtAGoodbyeJustAfterALookAtAnotherGateway) {
+  const auto [earlier, look] = say_goodbye_after(Opening::kReconnect);
+  set_licensed(false);
+  EXPECT_EQ(come_back(earlier).refusal, Refusal::kGrantEnded);
+  EXPECT_EQ(come_back(look).refusal, Refusal::kGrantEnded);
+}
+
+TEST_F(Viewing, ThatItsViewerOpensAgainOutlastsALateGoodbye) {
+  const std::string later = say_goodbye_after(Opening::kChosen).second;
+  set_licensed(false);
+  EXPECT_TRUE(plays(come_back(later)));
+}
+
+// An open bug: the servers take only the close of a viewing's latest session.
+TEST_F(Viewing, ExpectedToFailEndsAtAGoodbyeAfterALookThoughTheStoreIsThenSilent) {
+  const std::string grant = say_goodbye_after(Opening::kReconnect).first;
+  set_licensed(false);
+  store_answers = false;
+  const bool is_let_in = plays(come_back(grant));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_let_in), "is_let_in");
+}
+
+// A stop that was slow to be stored dates the end from before the box's picture.
+TEST_F(Viewing, OfALiveEditionIsFinishedThoughItsBoxHadPassedTheEnd) {
+  wait(1h);
+  Title film = *directory.find(kFilm);
+  film.timeline.extent.live_since = to_date(to_seconds(now) - 600);
+  film.timeline.extent.is_planned = true;
+  directory.put(film);
+  const Home& home = switch_on(0, {}, 1200, 5s);
+  ASSERT_TRUE(plays(home));
+  film.timeline.extent.end = 1200;
+  film.timeline.extent.is_planned = false;
+  directory.put(film);
+  run(10s);
+  EXPECT_EQ(home.ending, CloseReason::kEnd);
+  ASSERT_EQ(records().size(), 1);
+  EXPECT_EQ(records()[0].end, SessionEnd::kEnd);
+}
+
 TEST_F(Viewing, IsMadeNoLongerByReboots) {
   switch_on(0).stopped = true;
   set_licensed(false);
@@ -426,6 +480,58 @@ TEST_F(Viewing, ThatNeverPlayedEndsAtItsCloseOrSoonAfterAndLeavesNoRecord) {
     EXPECT_TRUE(come_back(player.grants.at(0)).refusal) << static_cast<int>(reason);
   }
   EXPECT_TRUE(records().empty());
+}
+
+// A gateway's player with a good token comes back to a film that has been protected meanwhile.
+class ViewingBeforeAProtection : public Viewing {
+ protected:
+  Home& come_back_after_it(const std::string& grant) {
+    Title film = *directory.find(kFilm);
+    film.protection.emplace();
+    film.protection_set_at = auth::Grant::read(grant).value().opened.time_since_epoch() + lead;
+    directory.put(film);
+    wait(70s);
+    Home& player = homes.emplace_back(*this, for_a_player(1, {.is_gateways = true}));
+    player.box.reopen(now, {kFilm, grant}, 120, Opening::kReconnect);
+    run(3s);
+    return player;
+  }
+  std::string open_and_never_play() {
+    Home& player = watch(for_a_player(0));
+    run(3s);
+    player.box.close(now, CloseReason::kSuspended);
+    run(1s);
+    return player.grants.at(0);
+  }
+
+  std::chrono::seconds lead = 30s;
+};
+
+TEST_F(ViewingBeforeAProtection, GoesOnIfItIsOpen) {
+  EXPECT_TRUE(plays(come_back_after_it(play_and_close(CloseReason::kSuspended))));
+}
+
+TEST_F(ViewingBeforeAProtection, IsOverOnceItsScreenHasGoneOnToAnotherFilm) {
+  const std::string grant = die_and_go_on_to_a_film_of_server_1();
+  EXPECT_NE(come_back_after_it(grant).refusal, std::nullopt);
+}
+
+// An open bug: servers that have lost a node may have missed its close, so none can vouch for it.
+TEST_F(ViewingBeforeAProtection, ExpectedToFailGoesOnThoughTheStoreAndANodeAreDown) {
+  const std::string grant = play_and_close(CloseReason::kSuspended);
+  for (Node& node : nodes) node.reach_store(false);
+  nodes[0].stopped = true;
+  const bool goes_on = plays(come_back_after_it(grant));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on), "goes_on");
+}
+
+TEST_F(ViewingBeforeAProtection, IsOverIfItNeverPlayed) {
+  EXPECT_NE(come_back_after_it(open_and_never_play()).refusal, std::nullopt);
+}
+
+TEST_F(ViewingBeforeAProtection, IsTheOnlyKindThatLapsesUnderAGoodToken) {
+  lead = -1s;
+  EXPECT_TRUE(plays(come_back_after_it(open_and_never_play())));
 }
 
 TEST_F(Viewing, ThatCameBackButNeverPlayedEndsToo) {

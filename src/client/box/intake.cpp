@@ -1,6 +1,8 @@
 #include "client/box/intake.h"
 
 #include "base/core/bytes.h"
+#include "protocol/transport/line_capacity.h"
+#include "service/sharing/streams.h"
 
 namespace kvod::box {
 namespace {
@@ -29,6 +31,13 @@ constexpr BlockIndex kLongestSuspectHole = 3;  // a longer one is the stretch th
 constexpr std::size_t kMaxSuspects = 16;
 constexpr std::size_t kFetchBytes = 700;  // with one more hole of any size, it fits a datagram
 
+// What a box lacks may be in the next train, behind one that has only just set out. On a slow line
+// those two take long, and to ask sooner brings copies that crowd out the film.
+Duration pause_on_line(std::uint32_t line_kbps) {
+  constexpr double kBytes = 2 * transport::LineCapacity{}.shortest_train() * wire::kMaxFrame;
+  return line_kbps == 0 ? Duration{} : to_duration(kBytes / bytes_per_s(line_kbps));
+}
+
 Piece piece_of(const wire::BlockName& name) { return {name.track, name.index}; }
 
 wire::Hole& add_hole(wire::Fetch& fetch, Piece piece) {
@@ -45,7 +54,18 @@ Intake::Intake(const Title& title, ClientBuffer& buffer, bool keeps_payloads,
     : title_(title),
       buffer_(buffer),
       line_kbps_(line_kbps),
-      reassembler_({.keeps_payloads = keeps_payloads}, *this) {}
+      patience_(std::max(kPatience, pause_on_line(line_kbps))),
+      reassembler_({.keeps_payloads = keeps_payloads, .line_pause = pause_on_line(line_kbps)},
+                   *this) {}
+
+// The node takes a line whose rate is not known for the usual one. On that, its starts are slow for
+// any title of more than one stream.
+Duration Intake::large_block_on_line() const {
+  if (line_kbps_ > 0 || title_.rate <= kOneStream) return large_block_on_line_;
+  constexpr double kLargeBlock = 2;  // times the mean
+  return to_duration(kLargeBlock * title_.timeline.block_length() * to_streams(title_.rate) /
+                     to_streams(sharing::kUsualLine));
+}
 
 void Intake::expect(const Outlook& outlook, Needs needs) {
   outlook_ = outlook;
@@ -115,7 +135,7 @@ void Intake::suspect_holes_before(Time now, BlockIndex block) {
   while (!buffer_.reserved({wire::Track::kPlay, first - 1})) {
     if (block - --first > kLongestSuspectHole) return;
   }
-  Time due = now + kPatience;
+  Time due = now + patience_;
   for (; first < block && suspects_.size() < kMaxSuspects; ++first) {
     due += to_duration(title_.timeline.block_length());
     suspects_.push_back({{wire::Track::kPlay, first}, due});
@@ -154,11 +174,11 @@ void Intake::ask_for_needs(Time now, const Reception& reception, bool is_late, A
     // If the film after it has come, the node is at work, and the block or the asks were lost.
     const bool passed_over = !pulled && buffer_.whole({piece.track, piece.index + 1}) != nullptr;
     if (!pulled && !passed_over) {
-      missing->ask_after = std::max(missing->ask_after, progress_ + kPatience);
+      missing->ask_after = std::max(missing->ask_after, progress_ + patience_);
     }
     if (!pulled && missing->asks == 0) {
       missing->ask_after =
-          std::max(missing->ask_after, reception.last_before(piece.index) + kPatience);
+          std::max(missing->ask_after, reception.last_before(piece.index) + patience_);
     }
     if (const Time in_doubt = std::max(missing->noticed, progress_) + kPatienceWhenLate;
         is_late && !pulled && !passed_over && now < in_doubt) {
@@ -171,7 +191,7 @@ void Intake::ask_for_needs(Time now, const Reception& reception, bool is_late, A
       const bool unheard = passed_over && now < due && missing->asks >= kPlainAsks;
       if (unheard) asks.copies = kInsistentCopies;
       const int waits = unheard ? 1 : 1 + missing->asks / 2;
-      missing->ask_after = now + std::min(kPatience * waits, kSlowestRetry);
+      missing->ask_after = now + std::max(patience_, std::min(kPatience * waits, kSlowestRetry));
       ++missing->asks;
     }
     next_ask_ = std::min(next_ask_, missing->ask_after);
@@ -182,7 +202,7 @@ void Intake::ask_for_suspects(Time now, const Reception& reception, wire::Fetch&
   std::erase_if(suspects_, [&](const Need& suspect) {
     const Piece piece = suspect.piece;
     if (buffer_.reserved(piece) || needed(piece) || piece.index < outlook_.playhead) return true;
-    const Time due = std::max(suspect.due, reception.last_before(piece.index) + kPatience);
+    const Time due = std::max(suspect.due, reception.last_before(piece.index) + patience_);
     if (now < due) {
       next_ask_ = std::min(next_ask_, due);
       return false;

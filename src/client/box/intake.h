@@ -53,8 +53,8 @@ class Intake final : private transport::Reassembler::Owner {
   const Needs& needs() const { return needs_; }
   const Outlook& outlook() const { return outlook_; }
   const transport::ReassemblyCounters& counters() const { return reassembler_.counters(); }
-  // How long the line has lately taken for one. None if its rate is not known.
-  Duration large_block_on_line() const { return large_block_on_line_; }
+  // How long the line has lately taken for one. None if it is taken to start the title briskly.
+  Duration large_block_on_line() const;
 
  private:
   struct Missing {
@@ -78,6 +78,7 @@ class Intake final : private transport::Reassembler::Owner {
   const Title& title_;
   ClientBuffer& buffer_;
   std::uint32_t line_kbps_;  // 0 if it is not known
+  Duration patience_;        // with a silence, before a whole block is asked for
   Duration large_block_on_line_{};
   Duration block_on_line_{};  // the time that the last block of play took of that
   transport::Reassembler reassembler_;

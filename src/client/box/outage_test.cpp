@@ -241,6 +241,21 @@ TEST_F(Outage, OfTheStoreLetsNoResumeOvertakeItsBoxsOwnClose) {
   }
 }
 
+TEST_F(Outage, ExpectedToFailOfTheStoreKeepsThePlaceOfAViewerWhoQuits) {
+  Home& home = switch_on(0);
+  memory().available = false;
+  run(20s);
+  const FrameIndex left_at = home.frames.back().second;
+  home.box.close(now);
+  run(20s);
+  memory().available = true;
+  run(20s);
+  const Home& again = switch_on(0, {}, std::nullopt);
+  ASSERT_FALSE(again.frames.empty());
+  const FrameIndex resumed_at = again.frames.front().second;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(resumed_at, left_at, 1), "resumed_at");
+}
+
 TEST_F(Outage, ByThePurgeOfAReplacedEditionKeepsTheClosingPlace) {
   const Home& home = switch_on(0, {}, 0, 7s);
   Title remade = *directory.find(kFilm);

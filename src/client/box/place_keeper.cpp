@@ -64,7 +64,9 @@ std::optional<Reached> PlaceKeeper::choose(Place picture, std::optional<Time> at
 }
 
 Reached PlaceKeeper::as_reached(Place place, Time at) const {
-  return {place, at, touched_, !is_attended(), viewer_ == Viewer::kWasPresent};
+  using enum Attendance;
+  if (is_attended()) return {place, at, touched_, kAttended};
+  return {place, at, touched_, viewer_ == Viewer::kWasPresent ? kAskedEarlier : kUnattended};
 }
 
 }  // namespace kvod::box

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/core/attendance.h"
 #include "client/box/box.h"
 
 namespace kvod::box {
@@ -11,8 +12,9 @@ struct Reached {
   Place place;
   Time at;
   Time touched;  // the admission, or the viewer's last key
-  bool unattended = false;
-  bool key_came_late = false;
+  Attendance attendance = Attendance::kAttended;
+
+  bool is_attended() const { return attendance == Attendance::kAttended; }
 };
 
 // Which place a session saves, and whether a viewer is known to be at the screen.

@@ -43,6 +43,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
              : setup.frame    ? Entry::kAtAFrame
                               : Entry::kResumed),
       reconnects_(setup.opening == Opening::kReconnect),
+      only_if_open_(setup.only_if_open),
       give_up_at_(setup.give_up_at),
       began_ms_(setup.began_ms),
       now_(now) {

@@ -29,6 +29,7 @@ class Playback {
     Time give_up_at = kNever;  // unless it is admitted
     std::int64_t began_ms = 0;
     std::string ticket;  // the grant of a viewing that goes on
+    bool only_if_open = false;
     Opening opening{};
     std::uint64_t last_save_id = 0;
     Time opened_at{};
@@ -180,6 +181,7 @@ class Playback {
   std::string ticket_;
   Entry entry_;
   bool reconnects_;
+  bool only_if_open_;
   bool viewer_leaves_ = false;
   Time give_up_at_;
   std::vector<Node> unasked_;  // a resume counts as refused once every node has had its turn

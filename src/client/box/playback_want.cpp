@@ -51,6 +51,7 @@ wire::Want Playback::make_want() const {
   want.set_title(raw(title_.id));
   want.set_ticket(ticket_);
   want.set_reconnects(!admitted() && reconnects_);
+  want.set_only_if_open(!admitted() && only_if_open_);
   want.set_recalled(!admitted() && entry_ == Entry::kResumed);
   if (options_.owner_proves_play) {
     constexpr Duration kLongAgo = std::chrono::hours(1);

@@ -21,6 +21,7 @@ constexpr Duration kTimeToRescue = 400ms;
 constexpr Duration kTimeForFilm = 1200ms;
 constexpr Duration kSampleEvery = 250ms;
 constexpr Duration kPromptAnswer = 100ms;
+constexpr Duration kTimeToAnswer = 600ms;  // two round trips of the longest line
 constexpr Duration kTimeToBeHeard = 70ms;  // a beacon, or the answer to a Want
 constexpr Duration kTimeToResume = 600ms;  // for a stream's next block
 
@@ -139,7 +140,7 @@ void Roaming::advance(Time now, Condition condition) {
   current_->set_pressed(condition.pressed);
   const bool troubled = condition.starving || condition.nearly_dry || beacon_is_poor(now);
   if (troubled && std::exchange(troubled_at_, now) + kCalm < now) flights_ = choices_ = 0;
-  if (!current_->failed()) peer_was_silent_ = false;
+  if (!current_->failed()) rebuffs_ = Rebuffs::kNone;
   // Tries that failed while an unfit node still fed the box must not delay it now.
   if (is_stranded()) peers_.hurry();
   if (hub_.digest() != hub_heeded_) listen_to_beacons();
@@ -153,6 +154,13 @@ void Roaming::advance(Time now, Condition condition) {
   if (!trial_) return;
   send_want(now, *trial_->candidate);
   if (now >= trial_->sample_at) ask_for_sample(now);
+}
+
+// A box stays with an unfit node only if no peer is better. Otherwise it must try them all to know.
+bool Roaming::is_stranded() const {
+  const bool none_is_fit =
+      !current_->is_serving() || (has_met(Rebuffs::kUnfitness) && peers_.has_gone_round());
+  return current_->is_silent() && none_is_fit;
 }
 
 Time Roaming::deadline() const {
@@ -239,7 +247,9 @@ Roaming::Verdict Roaming::judge(Time now) const {
     // One that reaches no server may have the film on flash, and is then better than a dead node.
     if (!is_stranded()) return Verdict::kStay;
     if (candidate.granted()) return Verdict::kMove;
-    return now < trial_->began + kPromptAnswer ? Verdict::kWait : Verdict::kStay;
+    // On a long line its beacon comes well before its answer.
+    const Time answered = std::min(candidate.answered_at(), trial_->began + kTimeToAnswer);
+    return now < answered + kPromptAnswer ? Verdict::kWait : Verdict::kStay;
   }
   const Cause why = cause(now);
   if (why != Cause::kFailure && candidate.knows_fewer_than(condition_.frames_needed)) {
@@ -306,7 +316,7 @@ Roaming::Verdict Roaming::judge_film(Time now) const {
 Time Roaming::line_proven_at() const {
   const Time answered = trial_->candidate->answered_at();
   if (answered == kNever) return kNever;
-  const bool in_doubt = peer_was_silent_ || answered > trial_->began + kPromptAnswer;
+  const bool in_doubt = has_met(Rebuffs::kSilence) || answered > trial_->began + kPromptAnswer;
   return in_doubt && !current_->is_lost() ? answered + kTimeToBeHeard : answered;
 }
 
@@ -329,12 +339,21 @@ void Roaming::conclude(Time now, Verdict verdict) {
   } else if (trial.cause == Cause::kHome) {
     home_.not_taken_back(now);
   }
-  peer_was_silent_ = verdict == Verdict::kStay && current_->failed() &&
-                     (peer_was_silent_ || trial.candidate->answered_at() == kNever);
+  rebuffs_ = verdict == Verdict::kStay ? rebuffs_after(*trial.candidate) : Rebuffs::kNone;
   const bool outdone = trial.cause == Cause::kStarved && trial.proven_at != kNever;
   trial.candidate->say_goodbye(
       session_, verdict == Verdict::kMove && outdone ? Goodbye::kFled : Goodbye::kLeft);
   listen_to_beacons();
+}
+
+Roaming::Rebuffs Roaming::rebuffs_after(const Attachment& candidate) const {
+  const bool silence =
+      current_->failed() && (has_met(Rebuffs::kSilence) || candidate.answered_at() == kNever);
+  // An unfit node's answer can come before its beacon, and some boxes hear no beacon.
+  if (has_met(Rebuffs::kUnfitness) || candidate.sends_away() || !candidate.is_serving()) {
+    return silence ? Rebuffs::kBoth : Rebuffs::kUnfitness;
+  }
+  return silence ? Rebuffs::kSilence : Rebuffs::kNone;
 }
 
 void Roaming::note_standing(Time now, const Trial& trial, Verdict verdict) {

@@ -56,6 +56,9 @@ class Roaming {
   // The more pressing, the later.
   enum class Cause : std::uint8_t { kNone, kHome, kPoorBeacon, kStarved, kSentAway, kFailure };
   enum class Verdict : std::uint8_t { kWait, kMove, kStay };
+  // What the box has met at peers since its own node failed. Silence puts its own line in doubt,
+  // and an unfit peer suggests that no node is fit.
+  enum class Rebuffs : std::uint8_t { kNone, kSilence, kUnfitness, kBoth };
 
   struct Trial {
     std::unique_ptr<Attachment> candidate;
@@ -73,8 +76,8 @@ class Roaming {
 
   Cause cause(Time now) const;
   void call_witness(Time now);
-  // Its node was unfit, though no peer was better, and has now died. Any that has film will do.
-  bool is_stranded() const { return current_->is_silent() && !current_->is_serving(); }
+  // Its node has died, and no peer is fit. Any that has film will do.
+  bool is_stranded() const;
   bool beacon_is_poor(Time now) const;
   void begin_trial(Time now, Cause cause);
   Node next_peer(Time now);
@@ -82,6 +85,8 @@ class Roaming {
   Verdict judge_film(Time now) const;
   Time line_proven_at() const;
   void conclude(Time now, Verdict verdict);
+  Rebuffs rebuffs_after(const Attachment& candidate) const;
+  bool has_met(Rebuffs kind) const { return rebuffs_ == kind || rebuffs_ == Rebuffs::kBoth; }
   void note_standing(Time now, const Trial& trial, Verdict verdict);
   void space_flights(Time now, const Trial& trial, Verdict verdict);
   void ask_for_sample(Time now);
@@ -111,7 +116,7 @@ class Roaming {
 
   PeerRounds peers_;
   bool sent_round_ = false;
-  bool peer_was_silent_ = false;  // and so is its own node
+  Rebuffs rebuffs_ = Rebuffs::kNone;
 
   Time left_damage_at_ = Time::min();
   Time line_damaged_at_ = Time::min();

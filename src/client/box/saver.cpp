@@ -56,7 +56,7 @@ bool Saver::Pending::speaks_for(const Pending& earlier) const {
            earlier.reached.place.frame == reached.place.frame;
   }
   // The store keeps estimates and unattended play beside the places that count for more.
-  const bool as_sure = id != 0 && (!reached.unattended || earlier.reached.unattended) &&
+  const bool as_sure = id != 0 && (reached.is_attended() || !earlier.reached.is_attended()) &&
                        (!reached.place.is_estimate() || earlier.reached.place.is_estimate());
   return earlier.kind == SaveKind::kPosition && (earlier.id == 0 || as_sure);
 }
@@ -80,7 +80,7 @@ void Saver::note_admission(Time now) {
 
 void Saver::close(Time now, std::optional<Reached> reached, wire::Ending ending) {
   ending_ = std::move(ending);
-  if (reached && reached->unattended && !ending_.viewer_left()) closed_unattended_ = reached;
+  if (reached && !reached->is_attended() && !ending_.viewer_left()) closed_unattended_ = reached;
   add(now, reached, SaveKind::kPosition);
   closing_sequence_ = sequence_;
   wind_up(now);
@@ -117,7 +117,7 @@ void Saver::add(Time now, std::optional<Reached> reached, SaveKind kind) {
 
 bool Saver::has_chosen_place_waiting() const {
   return std::ranges::any_of(saves_, [](const Pending& save) {
-    return save.kind == SaveKind::kPosition && save.id != 0 && !save.reached.unattended;
+    return save.kind == SaveKind::kPosition && save.id != 0 && save.reached.is_attended();
   });
 }
 
@@ -246,12 +246,12 @@ void Saver::send(Time now, const Pending& save, Address node) {
   body.set_title(raw(title_));
   body.set_ticket(ticket_);
   body.set_sequence(save.sequence);
-  const auto& [place, at, touched, unattended, key_came_late] = save.reached;
+  const auto& [place, at, touched, attendance] = save.reached;
   if (save.id != 0) body.set_frame(place.frame);
   body.set_finished(place.finished);
   body.set_evidence(static_cast<std::uint32_t>(place.evidence));
-  body.set_unattended(unattended);
-  body.set_key_came_late(key_came_late);
+  body.set_unattended(attendance != Attendance::kAttended);
+  body.set_key_came_late(attendance == Attendance::kAskedEarlier);
   body.set_date_ms(clock_.date_of_act(at));
   body.set_touched_ms(clock_.date_of_act(touched));
   // The first try allows nothing for the way, so a line that is quick again corrects the clock.

@@ -38,7 +38,8 @@ void PlayerSession::tune_in() {
   stage_ = Stage::kOpening;
   tuning_.film = order_.title;
   if (const auto granted = auth::Grant::read(order_.grant)) {
-    tuning_.film = box::Reopening{granted->title, order_.grant};
+    tuning_.film = box::Reopening{granted->title, order_.grant,
+                                  order_.name_means_another && !has_been_admitted()};
   }
   deck_.open(tuning_);
 }

@@ -23,6 +23,7 @@ class PlayerSession final : public settop::Screen {
   struct Order {
     std::string title;  // the name to open, if there is no grant or the grant is refused
     std::string grant;  // of a viewing that goes on
+    bool name_means_another = false;  // than the grant's title
   };
   // A player's own word of where its picture is. A player sends one at a time.
   struct Report {

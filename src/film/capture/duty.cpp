@@ -13,6 +13,8 @@ constexpr Seconds kListenInDoubt = 120;
 constexpr Seconds kSameStart = 0.5;
 constexpr Seconds kTimeToNote = 3;  // for a recorder to read an order, or say what it holds of one
 constexpr Seconds kAwaitAnEarlierStart = 30;  // since the recorder that has it may be dead
+constexpr Seconds kTimeToReboot = 120;        // a backlog lasts so long at up to 34 Mbit/s
+constexpr Seconds kNoteReaches = 10;
 
 }  // namespace
 
@@ -20,15 +22,20 @@ bool names(const Order& order, std::uint32_t recorder) {
   return std::ranges::count(order.feeds(), recorder, &Order::Feed::recorder) > 0;
 }
 
-bool needs_a_take(const Order& order, Date now, bool has_heard) {
+bool needs_a_take(const Order& order, std::uint32_t recorder, Date now, bool has_heard) {
   if (order.has_finished_ms()) return false;
-  return order.has_format() || (has_heard && !order.is_void()) ||
-         (!order.called_off() && needs_its_feed(order, now));
+  if (has_heard && !order.is_void()) return true;
+  return names(order, recorder) &&
+         (order.has_format() || (!order.called_off() && needs_its_feed(order, now)));
 }
 
 bool needs_its_feed(const Order& order, Date now) {
   return now >= after(date_of_ms(order.from_ms()), -kListenEarly) &&
          now < after(date_of_ms(order.until_ms()), order.stopped() ? kListenLate : kListenInDoubt);
+}
+
+bool needs_a_vigil(const Order& order, std::uint32_t recorder, Date own_date) {
+  return needs_a_take(order, recorder, own_date, false) && needs_its_feed(order, own_date);
 }
 
 std::vector<std::uint32_t> lacking_recorders(const Order& order,
@@ -72,9 +79,50 @@ bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
     if (own != feeds.end()) own->set_recorder(lacking);
     feed.set_recorder(recorder);
     feed.set_out_of_reach(false);
+    if (absent.contains(lacking)) holder_in(order, lacking).set_replaced_ms(ms_of(now));
     return count_the_deal();
   }
   return false;
+}
+
+bool note_backlog(Order& order, std::uint32_t recorder, std::optional<Date> until) {
+  if (!until) return false;
+  Order::Holder& own = holder_in(order, recorder);
+  if (own.backlog_until_ms() >= ms_of(after(*until, kNoteReaches / 2))) return false;
+  own.set_backlog_until_ms(ms_of(after(*until, kNoteReaches)));
+  return true;
+}
+
+std::set<std::uint32_t> holders_of(const Order& order, Date aired, Date now, Room room) {
+  if (ms_of(aired) < order.disks_gone_ms()) return {};
+  std::set<std::uint32_t> holders;
+  for (const Order::Holder& holder : order.holders()) {
+    const Date replaced = date_of_ms(holder.replaced_ms());
+    if ((ms_of(aired) < holder.backlog_until_ms() && room == Room::kAmple) ||
+        (aired < replaced && now < after(replaced, kTimeToReboot))) {
+      holders.insert(holder.recorder());
+    }
+  }
+  return holders;
+}
+
+// No two wait for each other: one that has been replaced waits for nobody, and of two that the
+// order names, only the one with the later start waits.
+std::set<std::uint32_t> holders_of_the_start(const Order& stored, std::uint32_t recorder,
+                                             Date listening_since, Date held_since, Date now,
+                                             Room room) {
+  if (!names(stored, recorder)) return {};
+  std::set<std::uint32_t> holders = holders_of(stored, date_of_ms(stored.from_ms()), now, room);
+  const Date present_since = std::min(listening_since, after(held_since, kTimeToNote));
+  for (const Order::Holder& holder : stored.holders()) {
+    const std::optional<Date> noted = noted_holding(stored, holder.recorder());
+    const bool was_there_first = names(stored, holder.recorder())
+                                     ? noted && *noted < after(held_since, -kListenEarly)
+                                     : holder.replaced_ms() <= ms_of(present_since);
+    if (!was_there_first) holders.erase(holder.recorder());
+  }
+  holders.erase(recorder);
+  return holders;
 }
 
 std::optional<Date> noted_holding(const Order& order, std::uint32_t recorder) {

@@ -10,10 +10,12 @@ namespace kvod::capture {
 
 bool names(const Order& order, std::uint32_t recorder);
 
-// Whether a recorder that it names is at work on it. `has_heard` is whether that recorder holds
-// some of its feed, which can still be given a format however late the store comes back.
-bool needs_a_take(const Order& order, Date now, bool has_heard);
+// Whether `recorder` is at work on it. `has_heard` is whether it may hold some of the feed that is
+// yet to be stored. That counts however late it is, and whoever has taken its place.
+bool needs_a_take(const Order& order, std::uint32_t recorder, Date now, bool has_heard);
 bool needs_its_feed(const Order& order, Date now);
+// Whether `recorder` listens to it while it has only its own clock's date.
+bool needs_a_vigil(const Order& order, std::uint32_t recorder, Date own_date);
 
 // Those of its recorders that are `absent` or cannot hear their feeds, while it has work for them.
 std::vector<std::uint32_t> lacking_recorders(const Order& order,
@@ -24,6 +26,21 @@ using Reach = std::function<bool(const FeedUrl&)>;
 // recorder. Returns whether the order has changed.
 bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
                 const std::set<std::uint32_t>& absent, Date now);
+
+// Notes that `recorder` is behind the air, with a backlog that ends at that date. The note reaches
+// further, so that it is seldom renewed. Returns whether the order has changed.
+bool note_backlog(Order& order, std::uint32_t recorder, std::optional<Date> until);
+
+// In a recorder's memory, for the feed that piles up while it waits.
+enum class Room : std::uint8_t { kAmple, kShort };
+// The recorders that may have the only copy of what was on the air at that date. One that has noted
+// a backlog is worth a wait for as long as that loses nothing. One that has been replaced may have
+// been unable to note it, and is given the time to reboot.
+std::set<std::uint32_t> holders_of(const Order& order, Date aired, Date now, Room room);
+// Those of them that `recorder` leaves the format to, since they may have a much earlier start.
+std::set<std::uint32_t> holders_of_the_start(const Order& stored, std::uint32_t recorder,
+                                             Date listening_since, Date held_since, Date now,
+                                             Room room);
 
 // From when the order says that `recorder` holds a programme that has no format yet.
 std::optional<Date> noted_holding(const Order& order, std::uint32_t recorder);

@@ -268,23 +268,26 @@ void expire(const Order& order, const Site& site) {
   constexpr Seconds kDay = 86'400;
   const Date now = site.date();
   const Date until = date_of_ms(order.until_ms());
+  // A store that awaits its restore lacks the editions too, though they have not gone.
+  const auto is_stored = [&] { return Orders(site.cluster.store).has(order.id()); };
   if (!order.has_finished_ms()) {
     // A missed recording stays for a day, for the operator to see.
-    if (!order.has_format() && now > after(until, kDay)) close_unlisted(order, site);
+    if (!order.has_format() && now > after(until, kDay) && is_stored()) close_unlisted(order, site);
     return;
   }
   const bool is_due = order.has_keep_days() && now >= after(until, order.keep_days() * kDay);
   // No grant is given or renewed for a retired edition.
   const bool viewers_have_gone = now >= date_of_ms(order.finished_ms()) + auth::Grant::kLasts;
-  if (!is_due && !viewers_have_gone) return;
+  if ((!is_due && !viewers_have_gone) || !is_stored()) return;
 
   if (is_due) {
     bool has_gone = true;
     for (const std::uint64_t id : order.final_ids()) has_gone &= withdraw(TitleId{id}, order, site);
     if (!withdraw(TitleId{order.id()}, order, site) || !has_gone) return;
   } else if (store::Catalog catalog(site.cluster.store); !is_current(catalog, order, order.id())) {
-    // Otherwise the operator has put the live edition back on view.
-    if (const std::optional<Title> live = catalog.find(TitleId{order.id()})) catalog.purge(*live);
+    // Otherwise the operator has put the live edition back on view. If that was only for a while,
+    // it has had viewers since.
+    if (!withdraw(TitleId{order.id()}, order, site)) return;
   }
   if (is_due || !order.has_keep_days()) Orders(site.cluster.store).erase(order.id());
 }

@@ -188,6 +188,82 @@ TEST(AMultiplex, GivesNoOtherProgrammeToARecorderThatJoinsInADropout) {
               testing::Each(kSlate));
 }
 
+Feed pared(Feed feed) {
+  auto next = feed.begin();
+  Bytes datagram;
+  ByteView unread;
+  Seconds now = 0;
+  FeedReader reader(
+      [&](std::span<std::uint8_t> out) {
+        if (unread.empty() && next != feed.end()) {
+          now = next->at;
+          datagram = std::exchange(next->bytes, reader.pare(next->bytes));
+          unread = datagram;
+          ++next;
+        }
+        return give_from(unread, out);
+      },
+      [&] { return to_date(kBegins + now); });
+  while (next != feed.end()) reader.next();
+  std::erase_if(feed, [](const Burst& burst) { return burst.bytes.empty(); });
+  return feed;
+}
+
+TEST(AMultiplex, ThatIsParedGivesTheSameRecording) {
+  const std::string three =
+      "-map 1 -map 0:v -map 2 -map 0:v -program st=0:st=1 -program st=2:st=3 -program st=4:st=1";
+  // The first programme is sent throughout, or late, or never.
+  for (const Seconds unsent_until : {0, 4, 8}) {
+    SCOPED_TRACE(unsent_until);
+    const Feed feed = make({.making = three, .edit = without(kPicturePid, 0, unsent_until)});
+    const Feed less = pared(feed);
+    const auto is_of_the_third = [](const Burst& packet) {
+      return packet.at > 2.5 && pid_of(packet.bytes) == kPicturePid + 4;
+    };
+    EXPECT_TRUE(std::ranges::any_of(feed, is_of_the_third));
+    EXPECT_TRUE(std::ranges::none_of(less, is_of_the_third));
+    const auto is_a_table = [](const Burst& packet) {
+      return pid_of(packet.bytes) == 0 || pid_of(packet.bytes) >= kPmtPid;
+    };
+    EXPECT_EQ(std::ranges::count_if(less, is_a_table), std::ranges::count_if(feed, is_a_table));
+    const Recording whole = record({feed}, 7);
+    const Recording recording = record({less}, 7);
+    ASSERT_FALSE(whole.pictures.empty());
+    EXPECT_EQ(recording.pictures, whole.pictures);
+    EXPECT_TRUE(recording.sounds == whole.sounds);
+  }
+}
+
+TEST(AMultiplex, ThatIsParedKeepsWhatFollowsATableInItsDatagram) {
+  constexpr int kOtherPid = kPicturePid + 2;
+  Feed feed = in_packets(make({.making = "-map 1 -map 0:v -program st=0:st=1 -program st=2"}));
+  const auto late = [&](int pid) {
+    return std::ranges::find_if(
+        feed, [pid](const Burst& packet) { return packet.at > 4 && pid_of(packet.bytes) == pid; });
+  };
+  const Bytes other = late(kOtherPid)->bytes;
+  Bytes& table = late(kPmtPid)->bytes;
+  table.insert(table.end(), other.begin(), other.end());
+  const Bytes both = table;
+  const Feed less = pared(feed);
+  EXPECT_EQ(std::ranges::count(less, both, &Burst::bytes), 1);
+  EXPECT_EQ(std::ranges::count(less, other, &Burst::bytes), 0);
+}
+
+TEST(AFeedThatIsPared, KeepsAllOfAStreamThatBeginsBeforeItsTable) {
+  Feed feed = make({.making = "-map 1 -map 2", .edit = without(kPicturePid + 2, 0, 4)});
+  for (Burst& packet : feed) {
+    if (packet.at >= 4.5) break;
+    edit_tables(packet, [](std::span<std::uint8_t> table) {
+      const std::array<std::uint8_t, 2> entry{0xE1, 0x02};
+      std::ranges::search(table, entry).back() = 0x77;
+    });
+  }
+  const auto is_of_it = [](const Burst& packet) { return pid_of(packet.bytes) == kPicturePid + 2; };
+  EXPECT_GT(std::ranges::count_if(feed, is_of_it), 0);
+  EXPECT_EQ(std::ranges::count_if(pared(feed), is_of_it), std::ranges::count_if(feed, is_of_it));
+}
+
 // The feed waits in the socket, so all of it seems to arrive when the recorder wakes.
 TEST(ARecorder, ThatWasHeldUpKeepsTheSoundOfThePicturesThatItKeeps) {
   Feed feed = make({.making = "-map 4 -ac 6 -c:a libopus"});

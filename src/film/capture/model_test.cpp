@@ -291,10 +291,7 @@ class Model {
     }
     if (broken_ == Broken::kAnOldTermIsRefused) request.set_term(0);
     Reply reply = server.log->answer(request);
-    if (request.has_bid()) {
-      reply.set_yield(
-          server.bids.is_outbid(request.bid(), request.block(), Time(to_duration(now_))));
-    }
+    if (request.has_bid()) server.bids.answer(request, Time(to_duration(now_)), reply);
     if (const std::optional<Chunk> chunk = server.log->read(request.block())) {
       const recording::Cursor& first =
           shown_.try_emplace(request.block(), chunk->cursor()).first->second;

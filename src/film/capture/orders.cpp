@@ -34,6 +34,10 @@ bool is_held(const Order& order) {
                              [](const Order::Feed& feed) { return feed.held_since_ms() != 0; });
 }
 
+bool waits(const Order& order) {
+  return !order.called_off() && !order.has_format() && !is_held(order);
+}
+
 // Nodes keep the marks of purges on their disks, so this one outlasts the store. Orders have odd
 // ids, so it is no recording's, and erases nothing if a recorder turns out to hold the programme.
 TitleId mark_of_a_call_off(std::uint64_t order) { return TitleId{order ^ 1}; }
@@ -70,6 +74,14 @@ void check(const Order& order) {
   }
 }
 
+Order::Holder& holder_in(Order& order, std::uint32_t recorder) {
+  auto& holders = *order.mutable_holders();
+  const auto found = std::ranges::find(holders, recorder, &Order::Holder::recorder);
+  Order::Holder& holder = found == holders.end() ? *holders.Add() : *found;
+  holder.set_recorder(recorder);
+  return holder;
+}
+
 void merge(const Order& other, Order& order) {
   if (other.has_format() && !order.has_format()) {
     *order.mutable_format() = other.format();
@@ -82,6 +94,11 @@ void merge(const Order& other, Order& order) {
   if (other.deals() > order.deals()) {
     order.set_deals(other.deals());
     *order.mutable_feeds() = other.feeds();
+  }
+  for (const Order::Holder& theirs : other.holders()) {
+    Order::Holder& own = holder_in(order, theirs.recorder());
+    own.set_backlog_until_ms(std::max(own.backlog_until_ms(), theirs.backlog_until_ms()));
+    own.set_replaced_ms(std::max(own.replaced_ms(), theirs.replaced_ms()));
   }
   // What a recorder has heard cannot be had again, so that outweighs a later call-off.
   order.set_is_void(order.is_void() || other.is_void());
@@ -191,9 +208,6 @@ std::optional<Order> Orders::amend(std::uint64_t id, const std::function<void(Or
 
 std::vector<Order> Orders::repeat_call_offs() {
   std::vector<Order> unbegun;
-  const auto waits = [](const Order& order) {
-    return !order.called_off() && !order.has_format() && !is_held(order);
-  };
   const auto call_off = [&](Order& order) {
     if (waits(order)) order.set_called_off(true);
   };
@@ -204,6 +218,19 @@ std::vector<Order> Orders::repeat_call_offs() {
     unbegun.push_back(is_marked ? amend(order.id(), call_off).value_or(order) : order);
   }
   return unbegun;
+}
+
+std::optional<std::string> Orders::repeat_call_off(std::string& value) {
+  Order order;
+  try {
+    order = decode(value);
+  } catch (const Error&) {
+    return std::nullopt;  // the recorders report it
+  }
+  if (!waits(order) || !is_purged(raw(mark_of_a_call_off(order.id())))) return std::nullopt;
+  order.set_called_off(true);
+  value = store::versioned(order);
+  return order.name();
 }
 
 void Orders::erase(std::uint64_t id) {

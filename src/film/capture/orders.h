@@ -31,6 +31,9 @@ std::string_view name_of(Stage stage);
 // Throws Error unless a recorder could follow it.
 void check(const Order& order);
 
+// Its entry, which is added if it has none.
+Order::Holder& holder_in(Order& order, std::uint32_t recorder);
+
 // Adds whatever another copy knows. A restore brings back an old copy, and a feed cannot be had
 // again, so an order never goes back: see journal/an-order-never-goes-back.md.
 void merge(const Order& other, Order& order);
@@ -59,6 +62,9 @@ class Orders {
   // After a restore, calls off again whatever had been called off since the backup. Returns all the
   // orders that were waiting, as they are now.
   std::vector<Order> repeat_call_offs();
+  // The same for a backup's order that has yet to be stored, so that no recorder begins on it. It
+  // returns the name if it changes the value.
+  std::optional<std::string> repeat_call_off(std::string& value);
   void erase(std::uint64_t id);
 
  private:

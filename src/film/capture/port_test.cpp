@@ -73,6 +73,59 @@ TEST(Listener, ThatIsHeldUpAcrossTheEndReadsAllOfTheFeedBeforeItLetsGo) {
   EXPECT_FALSE(listener.may_let_go(true));
 }
 
+TEST(Listener, CorrectsWhatItHeardBeforeItWasToldTheDate) {
+  constexpr std::chrono::hours kWrongBy{5};
+  const os::testing::TemporaryFolder folder;
+  Spool spool(folder / "spool", {}, {});
+  Ports ports(0);
+  std::atomic<bool> is_told = false;
+  const Date before = Dater::own_date() + kWrongBy;
+  Listener listener(ports, own_url(), spool, [&] {
+    return is_told ? std::optional(Dater::own_date() + kWrongBy) : std::nullopt;
+  });
+  const test::Feed feed = test::steady_feed(12);
+  for (int number = 0; number < 24; ++number) send(feed[number].bytes);
+  while (!listener.last_picture()) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  is_told = true;
+  const Backlog heard = listener.take();
+  const auto first = std::ranges::find_if(
+      heard.packets(), [](const FeedPacket& packet) { return packet.coded != nullptr; });
+  ASSERT_NE(first, heard.packets().end());
+  for (const Date date : {first->arrival, listener.last_picture().value()}) {
+    EXPECT_LT(std::chrono::abs(date - before), std::chrono::minutes(10));
+  }
+}
+
+TEST(Listener, SpoolsABacklogThatFitsWhateverElseItsMultiplexHas) {
+  constexpr int kSent = 72;
+  Bytes padding(100 * test::kPacketBytes, 0xFF);
+  for (std::size_t at = 0; at < padding.size(); at += test::kPacketBytes) {
+    std::ranges::copy(Bytes{0x47, 0x1F, 0xFF, 0x10}, &padding[at]);
+  }
+  const test::Feed feed = test::steady_feed(12);
+  const os::testing::TemporaryFolder folder;
+  {
+    Spool spool(folder / "spool", {}, {}, kSent * padding.size() / 4);
+    Ports ports(0);
+    Listener listener(ports, own_url(), spool, Dater::own_date);
+    Tap witness(ports, own_url());  // so that the socket never overflows
+    for (int number = 0; number < kSent; ++number) {
+      for (const Bytes& datagram : {feed[number].bytes, padding}) {
+        send(datagram);
+        next_at(witness);
+      }
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));  // for several pieces
+    }
+    while (!listener.may_let_go(false)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  std::set<std::int64_t> times;
+  const auto note = [&](const FeedPacket& packet) {
+    if (packet.coded && !packet.sound_track) times.insert(packet.coded->pts);
+  };
+  Spool(folder / "spool", {}, {}).recall(note, {});
+  EXPECT_EQ(times.size(), kSent);
+}
+
 TEST(Ports, ATapCountsWhatItsReaderWasTooSlowFor) {
   Ports ports(0);
   Tap tap(ports, own_url());

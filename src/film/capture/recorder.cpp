@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 constexpr Duration kBetweenRounds = 500ms;
 constexpr Duration kBetweenTries = 5s;
 constexpr Duration kBetweenLooksAtTheDate = 50ms;
+constexpr Duration kTimeToRead = 500ms;      // the store, before the notebook stands in for it
 constexpr Duration kBetweenRecalls = 10min;  // each reads the whole catalog
 
 Time steady_now() { return std::chrono::steady_clock::now(); }
@@ -44,10 +45,18 @@ std::string failure_of(const std::function<void()>& work) {
   }
 }
 
+ServerAddresses with_those_of(const Notes& notes, ServerAddresses servers) {
+  for (const Notes::Server& server : notes.servers()) {
+    servers[ServerId{server.id()}] = {server.ip(), static_cast<std::uint16_t>(server.port())};
+  }
+  return servers;
+}
+
 }  // namespace
 
 Recorder::Recorder(Site site)
     : site_(std::move(site)),
+      servers_(with_those_of(inherited_, site_.in_file.servers)),
       following_(
           repeat([this, stored = std::shared_ptr<Orders>()](const std::stop_token& stop) mutable {
             if (!stored) stored = std::make_shared<Orders>(site_.cluster.store, stop);
@@ -55,9 +64,56 @@ Recorder::Recorder(Site site)
           })),
       taking_up_(repeat([this](const std::stop_token&) { take_up(); }, kBetweenLooksAtTheDate)),
       tending_(repeat([this](const std::stop_token& stop) {
+        if (const std::scoped_lock lock(mutex_); !has_read_orders_) return;
         for_each_job([&](std::uint64_t id) { tend(id, stop); });
         erase_spools(site_.folder, std::bind_front(&Recorder::is_spool_useless, this));
-      })) {}
+      })),
+      noting_(repeat([this](const std::stop_token&) { keep_notes(); })) {}
+
+std::map<std::uint64_t, Recorder::Job> Recorder::jobs_in(const Notes& notes) const {
+  std::map<std::uint64_t, Job> jobs;
+  for (const Order& order : notes.orders()) {
+    jobs[order.id()] = {.order = order, .has_unread_spool = may_have_a_spool(order)};
+  }
+  return jobs;
+}
+
+// If others count on one that has been lost, it takes a take to tell them so.
+bool Recorder::may_have_a_spool(const Order& order) const {
+  std::error_code unreadable;
+  return exists(spool_of(site_.folder, order.id()), unreadable) ||
+         std::ranges::count(order.holders(), site_.recorder, &Order::Holder::recorder) > 0;
+}
+
+// A disk may be an old copy, so it puts no order back into the store.
+void Recorder::forget_notes_but_of(const std::vector<Order>& stored) {
+  std::map<std::uint64_t, Job> noted;  // outlives the lock, since a take is slow to end
+  const std::scoped_lock lock(mutex_);
+  if (has_read_orders_) return;
+  noted.swap(jobs_);
+  for (const Order& order : stored) jobs_.insert(noted.extract(order.id()));
+}
+
+void Recorder::keep_notes() {
+  std::unique_lock lock(mutex_);
+  if (!has_read_orders_) return;
+  Notes notes;
+  for (const auto& [id, job] : jobs_) {
+    if (names(job.order, site_.recorder) && !job.order.has_finished_ms()) {
+      *notes.add_orders() = job.order;
+    }
+  }
+  for (const auto& [id, address] : servers_) {
+    Notes::Server& server = *notes.add_servers();
+    server.set_id(raw(id));
+    server.set_ip(address.ip);
+    server.set_port(address.port);
+  }
+  lock.unlock();
+  const std::string failure = failure_of([&] { notebook_.keep(notes); });
+  lock.lock();
+  why_unnoted_ = notes.orders().empty() ? "" : failure;
+}
 
 // While the store is away the takes go on, by the orders as they were.
 void Recorder::follow(Orders& stored) {
@@ -76,6 +132,7 @@ void Recorder::read(Orders& stored) {
   // A full store takes no claim, and its orders must still be followed.
   failure_of([&] { absent = attendance_.find_absent(stored, orders); });
 
+  forget_notes_but_of(orders);
   std::map<std::uint64_t, std::optional<Order>> all;
   for_each_job([&](std::uint64_t id) { all[id]; });
   for (const Order& order : orders) all[order.id()] = order;
@@ -86,8 +143,11 @@ void Recorder::read(Orders& stored) {
       // What was held before a restart may be in the spool, and only a take can tell.
       const std::optional<Date> held = known && known->take ? known->take->figures().held_since
                                                             : noted_holding(copy, site_.recorder);
+      const std::optional<Date> backlog =
+          known && known->take ? known->take->figures().backlog_until : std::nullopt;
+      const bool has_noted = note_backlog(copy, site_.recorder, backlog);
       return note_holding(copy, site_.recorder, held) ||
-             deal_again(copy, site_.recorder, is_within_reach, absent, site_.date());
+             deal_again(copy, site_.recorder, is_within_reach, absent, site_.date()) || has_noted;
     };
     const std::string failure = failure_of([&] {
       if (!order && !unreadable.empty()) return;  // it may be this one
@@ -98,8 +158,10 @@ void Recorder::read(Orders& stored) {
       }
       stop_at_its_end(stored, *order);
     });
+    const bool inherits = !find(id) && order && may_have_a_spool(*order);
     std::unique_lock lock(mutex_);
     Job& job = jobs_[id];
+    job.has_unread_spool |= inherits;
     job.why_unfollowed = failure;
     store_name_ = store_name;
     if (each.second) job.last_in = store_name;
@@ -203,18 +265,43 @@ void Recorder::stop_at_its_end(Orders& stored, Order& order) const {
 
 // By the date and the orders that are known, whether or not the store answers.
 void Recorder::take_up() {
-  std::vector<std::shared_ptr<Take>> ended;  // outlive the lock, since a take is slow to end
+  const std::optional<Date> now = site_.agreed_date();
+  if (!now) return keep_vigils();
+  // Both outlive the lock, since they are slow to end.
+  std::vector<std::shared_ptr<Take>> ended;
+  std::deque<Vigil> vigils;
   const std::scoped_lock lock(mutex_);
+  if (!has_read_orders_ && steady_now() < started_ + kTimeToRead) return;
   for (auto& [id, job] : jobs_) {
-    const bool has_heard =
-        noted_holding(job.order, site_.recorder) || (job.take && job.take->figures().held_since);
-    if (!names(job.order, site_.recorder) || !needs_a_take(job.order, site_.date(), has_heard)) {
+    Vigil& vigil = vigils.emplace_back(std::move(*job.vigil));
+    // An order that has ended can wait for the store, which may know more of it.
+    if (!has_read_orders_ && !job.take && !needs_its_feed(job.order, *now)) continue;
+    const bool has_heard = job.take
+                               ? job.take->figures().may_hold_more
+                               : job.has_unread_spool || noted_holding(job.order, site_.recorder);
+    job.has_unread_spool = false;
+    if (!needs_a_take(job.order, site_.recorder, *now, has_heard)) {
       if (job.take) ended.push_back(std::move(job.take));
     } else if (job.take) {
       job.take->amend(job.order, servers_);
     } else {
       spdlog::info("takes up the order for \"{}\"", job.order.name());
-      job.take = std::make_shared<Take>(site_, ports_, job.order, servers_);
+      job.take = std::make_shared<Take>(site_, ports_, job.order, servers_, std::move(vigil));
+    }
+  }
+}
+
+// To listen by a wrong clock does no harm, so the machine's own will do for that.
+void Recorder::keep_vigils() {
+  if (steady_now() < started_ + kTimeToRead) return;
+  std::deque<Vigil> ended;  // outlive the lock
+  const std::scoped_lock lock(mutex_);
+  for (auto& [id, job] : jobs_) {
+    if (needs_a_vigil(job.order, site_.recorder, Dater::own_date())) {
+      job.has_unread_spool = true;
+      job.why_unfollowed = failure_of([&] { job.vigil->listen(site_, ports_, job.order); });
+    } else {
+      ended.push_back(std::move(*job.vigil));
     }
   }
 }
@@ -242,6 +329,7 @@ void Recorder::tend(std::uint64_t id, const std::stop_token& stop) {
       stage != Stage::kCalledOff) {
     return;
   }
+  if (!is_whole && job->is_at_work()) return;
   const std::string failure =
       failure_of([&] { is_whole ? finish(job->order, site_, stop) : expire(job->order, site_); });
   change(id, [&](Job& own) {
@@ -254,7 +342,7 @@ void Recorder::tend(std::uint64_t id, const std::stop_token& stop) {
 bool Recorder::is_spool_useless(std::uint64_t id, Duration idle) const {
   constexpr Duration kTimeToRestore = 24h;
   const std::optional<Job> job = find(id);
-  if (job && job->take) return false;
+  if (job && job->is_at_work()) return false;
   return (job && job->order.has_finished_ms()) || idle > kTimeToRestore;
 }
 
@@ -285,6 +373,15 @@ Recorder::Status Recorder::status() const {
     status.troubles.push_back({kind, std::move(sentence)});
   };
   if (!unreadable_.empty()) add("recording_failed", "cannot read an order: " + unreadable_);
+  if (!why_unnoted_.empty()) {
+    add("recording_at_risk", "it has its orders only in memory: " + why_unnoted_);
+  }
+  if (!site_.agreed_date()) {
+    for (const auto& [id, job] : jobs_) {
+      if (job.vigil->listener) status.takes[job.order.name()] = {};
+    }
+    return status;
+  }
   for (const auto& [id, job] : jobs_) {
     const std::string& name = job.order.name();
     if (job.take) {

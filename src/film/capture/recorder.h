@@ -3,6 +3,7 @@
 #include <map>
 
 #include "film/capture/attendance.h"
+#include "film/capture/notebook.h"
 #include "film/capture/take.h"
 
 namespace kvod::capture {
@@ -25,12 +26,16 @@ class Recorder {
   struct Job {
     Order order;
     std::shared_ptr<Take> take;
+    std::shared_ptr<Vigil> vigil = std::make_shared<Vigil>();  // empty once there is a take
+    bool has_unread_spool = false;  // from a vigil or a restart. Only a take can tell what it holds
     std::optional<Extent> listed;
     std::string last_in;  // the name of the store that last had the order
     std::string why_unfollowed;
     std::string why_unlisted;
     std::string why_unfinished;
     Time tend_at;
+
+    bool is_at_work() const { return take || has_unread_spool; }
   };
 
   void follow(Orders& stored);
@@ -39,7 +44,12 @@ class Recorder {
   Directory read_servers_if_due(const std::vector<Order>& orders);
   std::optional<Order> reconcile(Orders& stored, const std::string& store_name,
                                  std::optional<Order> read, const std::optional<Job>& job) const;
+  std::map<std::uint64_t, Job> jobs_in(const Notes& notes) const;
+  bool may_have_a_spool(const Order& order) const;
+  void forget_notes_but_of(const std::vector<Order>& stored);
+  void keep_notes();
   void take_up();
+  void keep_vigils();
   void stop_at_its_end(Orders& stored, Order& order) const;
   void list(std::uint64_t id);
   void tend(std::uint64_t id, const std::stop_token& stop);
@@ -49,20 +59,25 @@ class Recorder {
   void change(std::uint64_t id, const std::function<void(Job&)>& how);
 
   const Site site_;
+  Notebook notebook_{site_.folder, site_.cluster.keys};
+  const Notes inherited_ = notebook_.read();
+  const Time started_ = std::chrono::steady_clock::now();
   Ports ports_{site_.ip};
   Attendance attendance_{site_};  // like the next two, only for following
   Time recall_at_;
   Time read_servers_at_;
-  mutable std::mutex mutex_;  // guards the next six
-  bool has_read_orders_ = false;
+  mutable std::mutex mutex_;      // guards the next seven
+  bool has_read_orders_ = false;  // until then, the jobs are those of the notebook
+  std::string why_unnoted_;
   std::string store_name_;
   std::string unreadable_;
-  std::map<std::uint64_t, Job> jobs_;
-  ServerAddresses servers_ = site_.in_file.servers;  // as the store last gave each
-  std::set<std::uint32_t> absent_;                   // recorders
-  std::jthread following_;                           // last, so that they end first
-  std::jthread taking_up_;  // apart, since the store may keep the other waiting
-  std::jthread tending_;    // apart, since finishing takes minutes
+  std::map<std::uint64_t, Job> jobs_ = jobs_in(inherited_);
+  ServerAddresses servers_;         // as the store last gave each
+  std::set<std::uint32_t> absent_;  // recorders
+  std::jthread following_;          // last, so that they end first
+  std::jthread taking_up_;          // apart, since the store may keep the other waiting
+  std::jthread tending_;            // apart, since finishing takes minutes
+  std::jthread noting_;             // apart, since the disk may hang
 };
 
 }  // namespace kvod::capture

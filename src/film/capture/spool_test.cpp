@@ -1,5 +1,7 @@
 #include "film/capture/feed/spool.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 
 #include "base/os/test_support.h"
@@ -9,6 +11,8 @@ namespace kvod::capture::test {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Date::duration kOwnClockIsBehind = std::chrono::seconds(7);
 
 class ASpool : public testing::Test {
  protected:
@@ -21,15 +25,22 @@ class ASpool : public testing::Test {
     Spool spool = open();
     spool.note_stored(to_date(kBegins + stored_until));
     for (int number = from; number < until; ++number) {
-      spool.add(to_date(kBegins + feed[number].at), feed[number].bytes);
+      const Seconds at = feed[number].at;
+      if (has_the_date) {
+        spool.add(to_date(kBegins + at), feed[number].bytes);
+      } else {
+        spool.add(to_date(kBegins + at) - kOwnClockIsBehind, feed[number].bytes,
+                  Time(to_duration(at)));
+      }
     }
   }
 
   std::vector<int> recalled(const Key& key = {1}) const {
     PictureReel reel;
-    open(key).recall([&](FeedPacket packet) {
+    const auto use = [&](FeedPacket packet) {
       if (!packet.sound_track) reel.add(std::move(packet));
-    });
+    };
+    open(key).recall(use, clocks);
     std::vector<int> pictures;
     for (const Picture& picture : reel.first(kPictures)) {
       pictures.push_back(number_on(*picture.frame));
@@ -46,6 +57,8 @@ class ASpool : public testing::Test {
   const os::testing::TemporaryFolder folder;
   const Feed feed = steady_feed(12);
   std::uint64_t most_bytes = Spool::kMostBytes;
+  bool has_the_date = true;
+  Spool::Clocks clocks;
 };
 
 TEST_F(ASpool, GivesEachRunToItsLastPictureAndNoneThatLacksItsKeyFrame) {
@@ -56,6 +69,26 @@ TEST_F(ASpool, GivesEachRunToItsLastPictureAndNoneThatLacksItsKeyFrame) {
   EXPECT_EQ(recalled(), expected);
   EXPECT_EQ(recalled(), expected);
   EXPECT_THAT(recalled({2}), testing::IsEmpty());
+}
+
+TEST_F(ASpool, CorrectsTheDatesOfARunThatWentByItsOwnClock) {
+  hear(0, 24);
+  has_the_date = false;
+  hear(24, 48);
+  has_the_date = true;
+  hear(48, 72);
+  clocks = {.own_is_behind = kOwnClockIsBehind, .boot = "a later one"};
+  EXPECT_EQ(recalled(), numbers(0, 72));
+  clocks = {.steady_began = to_date(kBegins)};
+  EXPECT_EQ(recalled(), numbers(0, 72)) << "after the clock has been set";
+}
+
+TEST_F(ASpool, ExpectedToFailCorrectsItsDatesAfterBothARebootAndASettingOfTheClock) {
+  has_the_date = false;
+  hear(0, 24);
+  Date last;
+  open().recall([&](const FeedPacket& packet) { last = packet.arrival; }, {.boot = "a later one"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ms_of(last), ms_of(to_date(kBegins))), "kBegins");
 }
 
 TEST_F(ASpool, LosesOnlyThePiecesThatAreTorn) {
@@ -85,6 +118,17 @@ TEST_F(ASpool, DropsItsOldestPiecesWhenItIsFull) {
   }
   hear(72, 73);
   EXPECT_EQ(recalled(), numbers(48, 73));
+}
+
+TEST_F(ASpool, SaysThatItHasDroppedWhatIsYetToBeStored) {
+  hear(0, 48);
+  most_bytes = 1;
+  Spool spool = open();
+  for (int tries = 0; tries < 3000 && spool.failure().empty(); ++tries) {
+    spool.add(to_date(kBegins + feed[48].at), feed[48].bytes);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(spool.failure(), "its spool is full");
 }
 
 TEST_F(ASpool, SaysWhyItCannotWrite) {

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include "film/capture/cut/format.h"
-#include "film/capture/duty.h"
 #include "film/capture/orders.h"
 #include "film/capture/turn.h"
 #include "film/capture/voters.h"
@@ -35,17 +34,34 @@ recording::Bid bid_for(const Layout& layout, std::uint32_t recorder, bool joined
   return bid;
 }
 
+std::unique_ptr<Spool> open_spool(const Site& site, const Order& order) {
+  return std::make_unique<Spool>(spool_of(site.folder, order.id()), key_of(order),
+                                 date_of_ms(order.from_ms()));
+}
+
+std::unique_ptr<Listener> open_listener(const Site& site, Ports& ports, const Order& order,
+                                        Spool& spool) {
+  const auto feed = std::ranges::find(order.feeds(), site.recorder, &Order::Feed::recorder);
+  return std::make_unique<Listener>(ports, FeedUrl::parse(feed->url()), spool, site.agreed_date);
+}
+
 }  // namespace
+
+void Vigil::listen(const Site& site, Ports& ports, const Order& order) {
+  if (!spool) spool = open_spool(site, order);
+  if (!listener) listener = open_listener(site, ports, order, *spool);
+}
 
 bool Take::Figures::is_late() const { return behind > kWorthTelling; }
 
-Take::Take(const Site& site, Ports& ports, Order order, ServerAddresses servers)
+Take::Take(const Site& site, Ports& ports, Order order, ServerAddresses servers, Vigil vigil)
     : site_(site),
       ports_(ports),
-      spool_(spool_of(site.folder, order.id()), key_of(order), date_of_ms(order.from_ms())),
+      spool_(vigil.spool ? std::move(vigil.spool) : open_spool(site, order)),
       began_(site.date()),
       order_(std::move(order)),
       figures_{.held_since = noted_holding(order_, site.recorder)},
+      listener_(std::move(vigil.listener)),
       servers_(std::move(servers)),
       thread_(std::bind_front(&Take::run, this)),
       watching_(std::bind_front(&Take::watch_voters, this)) {}
@@ -69,12 +85,25 @@ Order Take::order() const {
 Take::Figures Take::figures() const {
   const std::scoped_lock lock(mutex_);
   Figures figures = figures_;
-  if (!order_.has_format()) return figures;
+  const std::optional<Date> heard = listener_ ? listener_->last_picture() : std::nullopt;
+  if (!order_.has_format()) {
+    // It takes a few seconds of the feed to find a format.
+    if (figures.held_since && site_.date() > after(*figures.held_since, 2 * kWorthTelling)) {
+      figures.backlog_until = heard;
+    }
+    return figures;
+  }
   const Timeline timeline = timeline_of(order_);
   figures.is_whole = figures.blocks >= timeline.blocks();
-  if (!figures.is_whole) {
-    figures.behind = timeline.on_air(site_.date()) - timeline.start_of(figures.blocks);
+  if (figures.is_whole) return figures;
+  const Date now = site_.date();
+  figures.behind = timeline.on_air(now) - timeline.start_of(figures.blocks);
+  const Date stored_until = air_date(timeline, timeline.first_frame(figures.blocks));
+  if (figures.is_late() && heard > after(stored_until, -kWorthTelling)) {
+    figures.backlog_until = heard;
   }
+  figures.may_hold_more |=
+      holders_of(order_, stored_until, now, Room::kAmple).contains(site_.recorder);
   return figures;
 }
 
@@ -88,6 +117,7 @@ Troubles Take::troubles() const {
     troubles.push_back(
         {"recording_failed", fmt::format("cannot record \"{}\": {}", name, failure_)});
   }
+  if (!names(order_, site_.recorder)) return troubles;  // it only stores its backlog
   const std::string losses = listener_ ? listener_->losses() : "";
   const Date heard = std::max({began_, date_of_ms(order_.from_ms()),
                                listener_ ? listener_->last_picture().value_or(began_) : began_});
@@ -103,7 +133,14 @@ Troubles Take::troubles() const {
                                            name, *hearing_.unrecorded_sound)});
     }
   }
-  if (figures.is_late() && now > after(began_, 3 * kWorthTelling)) {
+  const bool has_settled_in = now > after(began_, 3 * kWorthTelling);
+  if (!awaited_.empty() && has_settled_in) {
+    troubles.push_back(
+        {"recording_late",
+         fmt::format("\"{}\" waits for the backlog of recorder:{}: bring that back, or see `kvod "
+                     "capture disks-gone`",
+                     name, *awaited_.begin())});
+  } else if (figures.is_late() && has_settled_in) {
     troubles.push_back(
         {"recording_late",
          fmt::format("\"{}\" is stored {:.0f} s behind the air, so its viewers stall: {}", name,
@@ -114,7 +151,7 @@ Troubles Take::troubles() const {
     troubles.push_back({"recording_at_risk", fmt::format("\"{}\" has no server to spare: {}", name,
                                                          fmt::join(unable_voters_, "; "))});
   }
-  if (const std::string why = spool_.failure(); !why.empty() && !figures.is_whole) {
+  if (const std::string why = spool_->failure(); !why.empty() && !figures.is_whole) {
     troubles.push_back({"recording_at_risk",
                         fmt::format("it has the backlog of \"{}\" only in memory: {}", name, why)});
   }
@@ -153,7 +190,10 @@ std::optional<Trouble> Take::trouble_of_hearing(const std::string& losses) const
 
 void Take::note_stored(BlockIndex block, const Layout& own) {
   const bool is_recalled = cutter_.arrival_of(own) < began_;
+  const bool has_pictures = cutter_.has_pictures();
   const std::scoped_lock lock(mutex_);
+  figures_.may_hold_more = has_pictures;
+  awaited_.clear();
   if (heard_of(own.cursor) == Heard::kAll) {
     hearing_.whole_until = block + 1;
     hearing_.has_joined |= !is_recalled;
@@ -167,7 +207,7 @@ void Take::run(const std::stop_token& stop) {
     for (;; rest(1, stop)) {
       std::string failure;
       try {
-        listen();
+        if (!listener_) listen();
         if (!std::exchange(has_recalled_, true)) recall(stop);
         await_format(stop);
         record(stop);
@@ -212,12 +252,8 @@ void Take::listen() {
   const bool has_more = listener_ && !listener_->may_let_go(is_needed);
   if (listener_) cutter_.add(listener_->take(), own);
   if (has_more || is_needed == (listener_ != nullptr)) return;
-  std::unique_ptr<Listener> listener;
-  if (is_needed) {
-    const auto feed = std::ranges::find(own.feeds(), site_.recorder, &Order::Feed::recorder);
-    listener = std::make_unique<Listener>(ports_, FeedUrl::parse(feed->url()), spool_,
-                                          [this] { return site_.date(); });
-  }
+  std::unique_ptr<Listener> listener =
+      is_needed ? open_listener(site_, ports_, own, *spool_) : nullptr;
   const std::scoped_lock lock(mutex_);
   listener_.swap(listener);
   failure_.clear();
@@ -226,10 +262,13 @@ void Take::listen() {
 // The listener keeps what comes meanwhile, and the cutter has had none of that yet.
 void Take::recall(const std::stop_token& stop) {
   const Order own = order();
-  spool_.recall([&](FeedPacket packet) {
+  const auto use = [&](FeedPacket packet) {
     if (stop.stop_requested()) throw replication::Stopped();
     cutter_.add(std::move(packet), own);
-  });
+  };
+  const Date now = site_.date();
+  const Duration uptime = std::chrono::steady_clock::now().time_since_epoch();
+  spool_->recall(use, {now - Dater::own_date(), now - std::chrono::floor<Date::duration>(uptime)});
 }
 
 // The first recorder to store a format wins. The feed piles up meanwhile.
@@ -250,6 +289,9 @@ void Take::await_format(const std::stop_token& stop) {
     if (!is_wanted) continue;
     const auto is_its_turn = [&](const Order& stored) {
       const Date now = site_.date();
+      if (awaits(holders_of_the_start(stored, site_.recorder, began_, since, now, room()))) {
+        return false;
+      }
       able_since = able_since.value_or(now);
       return now >= after(*able_since, wait_before_settling(stored, began_, since));
     };
@@ -267,6 +309,16 @@ void Take::await_format(const std::stop_token& stop) {
 void Take::hold(std::optional<Date> since) {
   const std::scoped_lock lock(mutex_);
   figures_.held_since = since;
+  figures_.may_hold_more = since.has_value();
+}
+
+Room Take::room() const { return cutter_.is_nearly_full() ? Room::kShort : Room::kAmple; }
+
+// Returns whether there are any.
+bool Take::awaits(std::set<std::uint32_t> recorders) {
+  const std::scoped_lock lock(mutex_);
+  awaited_ = std::move(recorders);
+  return !awaited_.empty();
 }
 
 void Take::record(const std::stop_token& stop) {
@@ -276,13 +328,14 @@ void Take::record(const std::stop_token& stop) {
   constexpr BlockIndex kWorthSkipping = 20;
   Cursor cursor = first_cursor(first);
   for (BlockIndex block = 0;;) {
+    if (stop.stop_requested()) throw replication::Stopped();
     while (block >= timeline_of(order()).blocks()) {
       rest(kBetweenLooks, stop);
       listen();
     }
     const recording::Sighting stored = store_block(block, cursor, stop);
     cursor = stored.cursor.value_or(cursor);
-    spool_.note_stored(heard_until(timeline_of(first), block + 1, cursor));
+    spool_->note_stored(heard_until(timeline_of(first), block + 1, cursor));
     block = stored.chosen_until > block + kWorthSkipping ? stored.chosen_until - 2 : block + 1;
     const std::scoped_lock lock(mutex_);
     figures_.blocks = block;
@@ -294,6 +347,7 @@ recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
                                       const std::stop_token& stop) {
   const Order own = order();
   const Timeline timeline = timeline_of(own);
+  const Date start = air_date(timeline, timeline.first_frame(block));
   const Date end = air_date(timeline, timeline.first_frame(block + 1));
   const auto since_the_end = [&] { return to_seconds(site_.date() - end); };
   std::unique_lock asking(mutex_);
@@ -313,7 +367,8 @@ recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
     const Turn turn{from.writer() == site_.recorder, heard_of(from), heard_of(layout.cursor)};
     recording::Panel& panel = panel_.of(order(), servers(), site_.cluster.keys);
     const bool is_a_latecomer = joined_late && ms_of(end) >= order().disks_gone_ms();
-    const recording::Bid bid = bid_for(layout, site_.recorder, is_a_latecomer);
+    recording::Bid bid = bid_for(layout, site_.recorder, is_a_latecomer);
+    if (!listener_ && !cutter_.has_pictures()) bid.set_blank_until(timeline.blocks());
     recording::Sighting seen =
         panel.look(block, deference_.may_bid() ? std::optional(bid) : std::nullopt);
     const bool holds_back = deference_.holds_back(block, bid, seen.outcome, site_.date());
@@ -322,7 +377,16 @@ recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
       note_stored(block, layout);
       return seen;
     }
-    if (holds_back) {
+    // Once a holder bids, the bids say who has more.
+    std::set<std::uint32_t> silent;
+    if (bid.joined_late() && seen.outcome != recording::BidOutcome::kUnheard) {
+      silent = holders_of(order(), start, site_.date(), room());
+      silent.erase(site_.recorder);
+      for (const std::uint32_t bidder : seen.bidders) silent.erase(bidder);
+    }
+    // Each writer more makes every block slower to choose.
+    const bool adds_nothing = layout.cursor.blank() && !names(order(), site_.recorder);
+    if (awaits(std::move(silent)) || holds_back || adds_nothing) {
       wait = kBetweenLooks / 2;
       continue;
     }

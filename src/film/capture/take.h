@@ -2,11 +2,22 @@
 
 #include "base/core/trouble.h"
 #include "film/capture/cut/cutter.h"
+#include "film/capture/duty.h"
 #include "film/capture/feed/listener.h"
 #include "film/capture/steward.h"
 #include "film/capture/turn.h"
 
 namespace kvod::capture {
+
+// Hears and spools an order's feed while its recorder lacks the date, without which no block can be
+// cut. A take then goes on with both parts, so that the feed has no break.
+struct Vigil {
+  std::unique_ptr<Spool> spool;
+  std::unique_ptr<Listener> listener;
+
+  // Keeps the references. Does nothing if it is listening, and throws Error if it cannot.
+  void listen(const Site& site, Ports& ports, const Order& order);
+};
 
 // One recorder's work on one order, on a thread of its own: it hears the feed, and sees each block
 // through to the servers. Once the order has its format, it needs no store.
@@ -19,13 +30,15 @@ class Take {
     std::uint64_t missing_frames = 0;
     Seconds behind = 0;  // the air, at the end of the last stored block
     bool is_whole = false;
-    std::optional<Date> held_since;  // if it has enough of the programme to give it a format
+    std::optional<Date> held_since;     // if it has enough of the programme to give it a format
+    bool may_hold_more = true;          // of the feed than is stored, or the order says so
+    std::optional<Date> backlog_until;  // its last picture, if it is behind the air with that
 
     bool is_late() const;
   };
 
   // Keeps the references.
-  Take(const Site& site, Ports& ports, Order order, ServerAddresses servers);
+  Take(const Site& site, Ports& ports, Order order, ServerAddresses servers, Vigil vigil);
 
   // All four are for any thread.
   Order order() const;
@@ -52,20 +65,22 @@ class Take {
   void recall(const std::stop_token& stop);
   void await_format(const std::stop_token& stop);
   void hold(std::optional<Date> since);
+  Room room() const;
+  bool awaits(std::set<std::uint32_t> recorders);
   void record(const std::stop_token& stop);
   recording::Sighting store_block(BlockIndex block, const Cursor& from,
                                   const std::stop_token& stop);
 
   const Site& site_;
   Ports& ports_;
-  Spool spool_;
+  const std::unique_ptr<Spool> spool_;
   bool has_recalled_ = false;
   Cutter cutter_;
   CurrentPanel panel_;
   bool is_unrecordable_ = false;  // so it holds nothing against a call-off
   Deference deference_;
   Date began_;
-  mutable std::mutex mutex_;  // guards the next seven
+  mutable std::mutex mutex_;  // guards the next eight
   Order order_;
   Figures figures_;
   Hearing hearing_;
@@ -73,8 +88,9 @@ class Take {
   std::unique_ptr<Listener> listener_;
   ServerAddresses servers_;
   std::vector<std::string> unable_voters_;
-  std::jthread thread_;    // last, so that they end first
-  std::jthread watching_;  // apart, since a roll call waits for a server that hangs
+  std::set<std::uint32_t> awaited_;  // recorders, for their backlogs
+  std::jthread thread_;              // last, so that they end first
+  std::jthread watching_;            // apart, since a roll call waits for a server that hangs
 };
 
 }  // namespace kvod::capture

@@ -81,6 +81,7 @@ struct Coding {
   int b_frames = 0;
   int captions_from = kPictures;  // the first picture that has some
   bool grainy = false;            // so that each picture takes several transport packets
+  int first_number = 0;           // that is drawn
 };
 
 // Plain pictures are coded as ingest codes them, under a cap. The rate only sets the feed's clock.
@@ -141,8 +142,9 @@ inline Feed make_feed(int group, const std::function<Ticks(int)>& clock_of,
   int drawn = 0;
   av::Owned<AVFrame> picture;
   const auto next_picture = [&] {
-    picture = drawn < kPictures ? draw(drawn++) : nullptr;
+    picture = drawn < kPictures ? draw(coding.first_number + drawn) : nullptr;
     if (picture && coding.grainy) add_grain(*picture);
+    if (picture) picture->pts = drawn++;
     if (picture && picture->pts >= coding.captions_from) add_caption(*picture);
     return picture.get();
   };
@@ -255,9 +257,9 @@ inline void drop_most_timestamps(Feed& feed) {
 // One recorder's view of a feed.
 class Ear {
  public:
-  explicit Ear(const Feed& feed) {
+  explicit Ear(const Feed& feed, Seconds listens_from = 0) {
     constexpr Seconds kSilence = 0.5;
-    Seconds now = std::min(0.0, feed.front().at);
+    Seconds now = std::min(listens_from, feed.front().at);
     std::size_t next = 0;
     ByteView unread;
     FeedReader reader(

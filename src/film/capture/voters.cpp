@@ -59,7 +59,7 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
   // No log that was called before the order had a format can have forgotten a vote.
   Orders orders(site.cluster.store, stop);
   const std::optional<Order> stored = orders.find(order.id());
-  if (!stored || stored->has_format() || stored->called_off()) return stored.value_or(order);
+  if (!stored || stored->has_format() || stored->is_void()) return stored.value_or(order);
   const auto has_chunks = [](const auto& each) { return each.second.chosen_until() > 0; };
   if (catalog.find(title) || orders.is_purged(order.id()) ||
       std::ranges::any_of(present, has_chunks)) {
@@ -90,8 +90,9 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
     }
   }
   for (const ServerId voter : voters) settled.add_voters(raw(voter));
+  // What has been heard outweighs a call-off, even if the order no longer names this recorder.
   const auto begin = [&](Order& latest) {
-    if (!latest.called_off()) merge(settled, latest);
+    if (!latest.is_void()) merge(settled, latest);
   };
   return orders.amend(order.id(), begin).value_or(order);
 }

@@ -144,5 +144,16 @@ TEST(ReadPool, AStuckFilmHoldsUpNoOtherAndItsQueueIsBounded) {
   all_read.wait();
 }
 
+TEST(ReadPool, AFilmIsReadBesideThreeStuckBlocksAndARepeatOfOne) {
+  std::latch disk_answers(1);
+  std::promise<void> read;
+  const std::future<void> done = read.get_future();
+  ReadPool pool;
+  for (int i = 0; i < 4; ++i) EXPECT_TRUE(pool.submit(TitleId{1}, [&] { disk_answers.wait(); }));
+  EXPECT_TRUE(pool.submit(TitleId{1}, [&] { read.set_value(); }));
+  EXPECT_EQ(done.wait_for(std::chrono::seconds(20)), std::future_status::ready);
+  disk_answers.count_down();
+}
+
 }  // namespace
 }  // namespace kvod::media::testing

@@ -17,7 +17,7 @@ namespace kvod::media {
 class ReadPool {
  public:
   static constexpr int kThreads = 16;
-  static constexpr int kThreadsForOneFilm = 4;
+  static constexpr int kThreadsForOneFilm = 5;  // one may be repeating a read that hangs
   static constexpr std::size_t kMaxWaitingForOneFilm = 8192;  // 750 streams, 5 s behind
 
   ReadPool();

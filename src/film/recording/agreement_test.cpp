@@ -209,6 +209,35 @@ TEST_F(OneServer, NeverGivesADamagedChunkAndTakesItAgain) {
   EXPECT_TRUE(log->read(0));
 }
 
+TEST_F(OneServer, LosesOnlyTheRecordWhoseHeaderIsDamaged) {
+  teach(0);
+  const std::size_t header = disk.bytes.size();
+  for (BlockIndex block = 1; block < 4; ++block) teach(block);
+  const Bytes sound = disk.bytes;
+  for (std::size_t at = header; at < header + 40; ++at) {
+    disk.bytes = sound;
+    disk.bytes[at] ^= 1;
+    boot();
+    teach(4);
+    boot();
+    for (BlockIndex block = 0; block < 5; ++block) {
+      ASSERT_EQ(log->read(block).has_value(), block != 1) << block;
+    }
+  }
+}
+
+TEST_F(OneServer, TakesNoEarlierChunkForTheChosenOneWhoseHeaderIsDamaged) {
+  std::size_t header = 0;
+  for (const std::uint64_t ballot : {1, 2}) {
+    header = disk.bytes.size();
+    ASSERT_EQ(log->answer(request_for(Request::ACCEPT, 0, ballot)).verdict(), Reply::GRANTED);
+  }
+  ASSERT_EQ(log->answer(request_for(Request::COMMIT, 0, 2)).verdict(), Reply::CHOSEN);
+  disk.bytes[header] ^= 1;
+  boot();
+  EXPECT_FALSE(log->has(0));
+}
+
 // What it takes up from any damage is a part of what it had.
 TEST_F(OneServer, SurvivesAnyDamageToItsLogOrItsRequests) {
   for (BlockIndex block = 0; block < 5; ++block) teach(block);

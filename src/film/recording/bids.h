@@ -15,6 +15,11 @@ enum class BidOutcome : std::uint8_t { kUnheard, kOutbid, kBest };
 // goes first, so none of it is stored. It does no I/O.
 class Bids {
  public:
+  void answer(const Request& look, Time now, Reply& reply) {
+    reply.set_yield(is_outbid(look.bid(), look.block(), now));
+    for (const auto& [recorder, placed] : latest_) reply.add_bidders(recorder);
+  }
+
   // Returns whether another recorder that is still at work has more of that block, or may
   // have: one that is at an earlier block has yet to say, unless it has said that it has none.
   bool is_outbid(const Bid& bid, int block, Time now) {

@@ -31,6 +31,25 @@ std::uint64_t checksum_of(const Header& header) {
       {reinterpret_cast<const std::uint8_t*>(&header), offsetof(Header, checksum)});
 }
 
+Header header_in(ByteView bytes) {
+  Header header;
+  std::memcpy(static_cast<void*>(&header), bytes.data(), sizeof header);
+  return header;
+}
+
+// The offset of the first sound one from there on.
+std::optional<std::uint64_t> find_header(const Medium& medium, std::uint64_t from) {
+  constexpr std::uint64_t kAtOnce = 1 << 20;
+  for (const std::uint64_t size = medium.size(); from + sizeof(Header) <= size;) {
+    const Bytes bytes = medium.read(from, std::min(kAtOnce, size - from));
+    for (ByteView rest = bytes; rest.size() >= sizeof(Header); rest = rest.subspan(1), ++from) {
+      const Header header = header_in(rest);
+      if (header.checksum == checksum_of(header)) return from;
+    }
+  }
+  return std::nullopt;
+}
+
 bool is_a_block(BlockIndex block) { return block >= 0 && block < media::AssetIndex::kMaxBlocks; }
 
 Reply reply_with(Reply::Verdict verdict, std::uint64_t ballot = 0) {
@@ -47,14 +66,18 @@ ChunkLog::ChunkLog(std::unique_ptr<Medium> medium)
   recover();
 }
 
-// Each record was synced before the next began, so only the last can be torn.
+// Each record was synced before the next began, so only the last can be torn. A damaged one costs
+// no other, since this may be their only copy.
 void ChunkLog::recover() {
   const std::uint64_t size = medium_->size();
   while (end_ + sizeof(Header) <= size) {
-    Header header;
-    std::memcpy(static_cast<void*>(&header), medium_->read(end_, sizeof header).data(),
-                sizeof header);
-    if (header.checksum != checksum_of(header)) return;
+    const Header header = header_in(medium_->read(end_, sizeof(Header)));
+    if (header.checksum != checksum_of(header)) {
+      const std::optional<std::uint64_t> next = find_header(*medium_, end_ + sizeof header);
+      if (!next) return;
+      end_ = *next;
+      continue;
+    }
     if (header.version < kVersionBeforeSeats || header.version > Header().version ||
         header.record > raw(Record::kNote) || !is_a_block(header.block)) {
       throw Error("the recording has a format that this program does not read");
@@ -212,6 +235,8 @@ void ChunkLog::apply(Record record, BlockIndex block, std::uint64_t ballot, Plac
     slot.chunk = place;
     slot.damaged = false;
   }
+  // The record of the chunk that was committed may have been lost to damage.
+  if (record == Record::kCommitted && slot.accepted < ballot) slot.damaged = true;
   if (record >= Record::kCommitted && slot.chunk && !slot.damaged) chosen_.insert(block);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "film/recording/bids.h"
 #include "film/recording/proposal.h"
@@ -11,6 +12,7 @@ struct Sighting {
   std::optional<Cursor> cursor;  // once a majority has the block
   BlockIndex chosen_until = 0;   // at any voter that answered
   BidOutcome outcome = BidOutcome::kUnheard;
+  std::set<std::uint32_t> bidders;  // the recorders of which that outcome takes account
 };
 
 // Adds up the voters' answers to a look at one block. It does no I/O.
@@ -21,6 +23,7 @@ class Look {
   // Returns whether a majority has answered.
   bool hear(const Reply& reply) {
     is_outbid_ |= reply.yield();
+    sighting_.bidders.insert(reply.bidders().begin(), reply.bidders().end());
     sighting_.chosen_until = std::max(sighting_.chosen_until, reply.chosen_until());
     if (reply.verdict() == Reply::CHOSEN && ++holders_ == majority_) {
       sighting_.cursor = reply.chunk().cursor();

@@ -66,8 +66,7 @@ std::string Recordings::answer(TitleId title, const std::string& request) {
   Reply reply = log ? log->answer(asked) : Reply();
   if (log && asked.has_bid()) {
     const std::scoped_lock lock(mutex_);
-    reply.set_yield(
-        bids_[title].is_outbid(asked.bid(), asked.block(), std::chrono::steady_clock::now()));
+    bids_[title].answer(asked, std::chrono::steady_clock::now(), reply);
   }
   return reply.SerializeAsString();
 }

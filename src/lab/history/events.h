@@ -155,6 +155,10 @@ struct Usage {
   // An access node's longest turn so far, if that came in this second. It is reckoned from a count
   // of the work, since a simulated processor takes no time.
   double turn_ms = 0;
+  // For some of this second the node took no newcomer, for want of processor time.
+  bool lacks_time = false;
+  double busiest_thread = 0;  // the part of `cpu_cores` that one thread took
+  std::size_t cores = 0;      // that the node may run on, or 0 if that is not known
 };
 
 // The film that a service group's link was offered in the second that starts at `t`.

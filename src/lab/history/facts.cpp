@@ -12,7 +12,7 @@ namespace kvod::lab::history {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Facts, scenario, mode, seed, duration, measure_from,
                                                 bitrate_kbps, seats, cluster, holders,
-                                                has_other_viewers, rates)
+                                                has_other_viewers, rates, cores)
 
 Facts facts_of(const Scenario& scenario, std::string mode, const Directory& directory) {
   Facts facts{.scenario = scenario.name,

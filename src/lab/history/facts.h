@@ -24,6 +24,7 @@ struct Facts {
   std::map<std::string, std::vector<int>> holders;  // by title: N of each "server:N" that has it
   bool has_other_viewers = false;  // the cluster may be serving some who are not in the history
   std::map<std::string, double> rates;  // in streams, of the titles that do not take exactly one
+  std::size_t cores = 0;                // that all of its processes share, or 0 if they do not
 
   Rate rate_of(const std::string& title) const {
     const auto found = rates.find(title);

@@ -171,7 +171,10 @@ Usage read_usage(Seconds t, const Fields& line) {
           .filling = line.find<double>("filling").value_or(0),
           .titles =
               line.has("titles") ? std::optional(line.list<std::uint64_t>("titles")) : std::nullopt,
-          .turn_ms = line.find<double>("turn_ms").value_or(0)};
+          .turn_ms = line.find<double>("turn_ms").value_or(0),
+          .lacks_time = line.find<bool>("lacks_time").value_or(false),
+          .busiest_thread = line.find<double>("busiest_thread").value_or(0),
+          .cores = line.find<std::uint64_t>("cores").value_or(0)};
 }
 
 std::map<std::uint64_t, Seconds> read_refills(const Fields& line) {

@@ -129,10 +129,13 @@ void Writer::write(const Usage& usage) {
   if (usage.repair_streams > 0) fields.add(R"(,"repair_streams":{:.4f})", usage.repair_streams);
   if (usage.feedback) fields.add(R"(,"feedback":{})", *usage.feedback);
   if (usage.cpu_cores) fields.add(R"(,"cpu_cores":{:.4f})", *usage.cpu_cores);
+  if (usage.busiest_thread > 0) fields.add(R"(,"busiest_thread":{:.4f})", usage.busiest_thread);
+  if (usage.cores > 0) fields.add(R"(,"cores":{})", usage.cores);
   if (usage.reserved) fields.add(R"(,"reserved":{:.4f})", *usage.reserved);
   if (usage.room) fields.add(R"(,"room":{:.2f})", *usage.room);
   if (usage.turn_ms > 0) fields.add(R"(,"turn_ms":{:.2f})", usage.turn_ms);
   if (usage.filling > 0) fields.add(R"(,"filling":{:.2f})", usage.filling);
+  if (usage.lacks_time) fields.add(R"(,"lacks_time":true)");
   if (usage.titles) fields.add(R"(,"titles":[{}])", fmt::join(*usage.titles, ","));
   if (usage.groups) fields.add(R"(,"groups":{})", *usage.groups);
   if (usage.joins) fields.add(R"(,"joins":{})", *usage.joins);

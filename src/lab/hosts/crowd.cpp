@@ -45,6 +45,7 @@ std::optional<history::Usage> usage_between(const json& before, const json& afte
                        .cpu_cores = grown("/cpu_s") / elapsed,
                        .merges = static_cast<std::uint64_t>(grown("/policy/merges")),
                        .merges_failed = static_cast<std::uint64_t>(grown("/policy/merges_failed"))};
+  usage.lacks_time = grown("/events/beats_without_time") > 0;
   json payload_bytes;
   for (const auto& [purpose, total] : after.at("sent").items()) {
     payload_bytes[purpose] = grown("/sent/" + purpose) / elapsed;

@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "base/io/lane_threads.h"
+#include "base/os/thread_times.h"
 #include "base/os/write_error.h"
 #include "lab/emulator/node_link.h"
 #include "lab/hosts/afflictions.h"
@@ -129,6 +131,16 @@ class TestBench final : public daemon::Harness {
     if (shelf_) shelf_->take(slowest);
   }
 
+  // How long the busiest thread has run since the last call.
+  Seconds take_longest_run() {
+    auto before = std::exchange(threads_, clocks_.read(io::Loop::now()));
+    Duration longest{};
+    for (const auto& [id, times] : threads_) {
+      longest = std::max(longest, times.running - before[id].running);
+    }
+    return to_seconds(longest);
+  }
+
   // Counters in `status` count since the last line.
   void append(const io::Usage& usage, const Json& status) {
     const auto since_last = [&]<typename Number>(const char* where, Number none) {
@@ -150,6 +162,8 @@ class TestBench final : public daemon::Harness {
                     {"merges", since_last("/policy/merges", count)},
                     {"merges_failed", since_last("/policy/merges_failed", count)},
                     {"cpu_s", since_last("/cpu_s", 0.0)},
+                    {"busiest_thread_s", take_longest_run()},
+                    {"cores", io::count_cores()},
                     {"flash_read_s", since_last("/flash/read_s", 0.0)},
                     {"flash_written_s", since_last("/flash/written_s", 0.0)},
                     {"merge_s", std::exchange(merge_times_, {})},
@@ -172,6 +186,8 @@ class TestBench final : public daemon::Harness {
   std::ofstream usage_file_;
   Seconds most_buffered_ = 0;
   std::vector<Seconds> merge_times_;
+  os::ThreadClocks clocks_;
+  std::map<std::string, os::ThreadTimes> threads_;
   Json last_status_ = Json::object();
 };
 

@@ -29,6 +29,9 @@ std::vector<history::Usage> UsageFeed::take() {
                          .merge_times = line.value("merge_s", std::vector<Seconds>())};
     usage.flash_read_streams = line.value("flash_read_s", 0.0);
     usage.flash_written = line.value("flash_written_s", 0.0);
+    usage.lacks_time = line.contains("/events/beats_without_time"_json_pointer);
+    usage.busiest_thread = line.value("busiest_thread_s", 0.0);
+    usage.cores = line.value("cores", std::size_t{0});
     usage.joins = line.value("joins", 0.0);
     if (node_.role == Role::kServer && history::is_near_a_servers_fault(t, faults_)) {
       line.at("titles").get_to(usage.titles);

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/io/lane_threads.h"
 #include "lab/hosts/films.h"
 #include "lab/hosts/run_clock.h"
 #include "lab/hosts/tool.h"
@@ -119,7 +120,9 @@ bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,
   ingest_films(scenario, cluster);
   const Audience audience(scenario, ranked_catalog(scenario, cluster));
   preload_flash(audience, cluster);
-  history::begin_run(options.out, facts_of_run(scenario, cluster, audience.catalog()));
+  history::Facts facts = facts_of_run(scenario, cluster, audience.catalog());
+  facts.cores = io::count_cores();
+  history::begin_run(options.out, facts);
   return Run(scenario, options, nodes).play();
 }
 

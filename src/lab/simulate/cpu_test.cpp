@@ -103,6 +103,14 @@ TEST_F(FiniteCpus, ASlowServerRefusesWhatItCouldNotSend) {
   EXPECT_EQ(after_.back().gap_frames, 0);
 }
 
+TEST_F(FiniteCpus, ARefusalForWantOfAServersTimeKeepsEveryPromise) {
+  const Report report =
+      run({"duration_s=30", "cluster.servers=1", "cluster.hub_size=1", "cluster.cpu_speed=0.02",
+           "audience.0.viewers=200", "audience.0.arrive_s=[0,28]"});
+  EXPECT_THAT(scratch_.history_text(), testing::HasSubstr("the service is full"));
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+}
+
 // Fifty streams nearly fill each one's processor.
 class SmallFiniteCpus : public FiniteCpus {
  protected:

@@ -107,16 +107,44 @@ TEST(Flash, ViewersGoOnWhenTheirNodesRestartBeforeTheServers) {
   }
 }
 
-TEST(Flash, ANodeWithNoServerTakesADeadPeersViewers) {
+std::string death_with_no_server(int servers_die_at_s) {
   std::string faults = fault("kill", 0, 60);
   for (int server = 0; server < 3; ++server) {
-    faults += fmt::format(",{{at_s=10, kind='kill', target='server:{}'}}", server);
+    faults +=
+        fmt::format(",{{at_s={}, kind='kill', target='server:{}'}}", servers_die_at_s, server);
   }
-  const Scenario scenario = parse_scenario(
-      kEvening, {"duration_s=35", "audience.0.viewers=20", "fault=[" + faults + "]"});
+  return faults;
+}
+
+auto gap_frames_when_a_node_dies_with_no_server(int servers_die_at_s, bool multicast = true) {
+  const std::string faults = death_with_no_server(servers_die_at_s);
+  const Scenario scenario =
+      parse_scenario(kEvening, {"duration_s=35", "audience.0.viewers=20", "fault=[" + faults + "]",
+                                fmt::format("network.plant.multicast={}", multicast)});
   const Scratch scratch;
-  const Report report = simulate(scenario, scratch.path());
-  EXPECT_EQ(report.tally.gap_frames, 0);
+  return simulate(scenario, scratch.path()).tally.gap_frames;
+}
+
+TEST(Flash, ANodeWithNoServerTakesADeadPeersViewers) {
+  EXPECT_EQ(gap_frames_when_a_node_dies_with_no_server(10), 0);
+}
+
+TEST(Flash, ANodeTakesTheViewersOfAPeerThatDiedWithTheServers) {
+  EXPECT_EQ(gap_frames_when_a_node_dies_with_no_server(15), 0);
+  EXPECT_EQ(gap_frames_when_a_node_dies_with_no_server(15, false), 0);
+}
+
+TEST(Flash, ANodeWithNoServerTakesADeadPeersViewersOnLongLines) {
+  for (const int delay_ms : {60, 140}) {
+    const Scenario scenario = parse_scenario(
+        kEvening, {"duration_s=25", "audience.0.viewers=20", "audience.0.controls_per_hour=0",
+                   "fault=[" + death_with_no_server(10) + "]",
+                   fmt::format("network.plant.delay_ms={}", delay_ms)});
+    const Scratch scratch;
+    const Report report = simulate(scenario, scratch.path());
+    EXPECT_EQ(report.tally.moves, 10) << delay_ms;
+    EXPECT_EQ(report.tally.gap_frames, 0) << delay_ms;
+  }
 }
 
 TEST(Flash, WhoeverWasLetInWithNoServerUpIsNotRefusedAfterARebootAndTheLossOfItsNode) {

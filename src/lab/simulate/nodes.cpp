@@ -293,6 +293,7 @@ history::Usage Node::take_usage(Seconds second) {
   if (const Cpu* cpu = host_.cpu()) {
     const Duration busy = cpu->busy_so_far(world_.scheduler.now());
     usage.cpu_cores = to_seconds(busy - std::exchange(busy_reported_, busy));
+    usage.busiest_thread = *usage.cpu_cores;  // only the head's time is counted
   }
   usage.t = second;
   last_streams_ = usage.streams;
@@ -306,6 +307,7 @@ std::uint64_t Node::growth(std::string_view name, std::uint64_t total) {
 std::uint64_t Node::count(std::string_view name, std::uint64_t total) {
   const std::uint64_t more = growth(name, total);
   world_.counters[fmt::format("{}.{}", group_name(name_.role), name)] += static_cast<double>(more);
+  if (name == "beats_without_time" && more > 0) usage_.lacks_time = true;
   return more;
 }
 

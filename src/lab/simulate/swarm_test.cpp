@@ -52,6 +52,27 @@ TEST(LateSaves, OfABoxThatHasRebootedAreOvertakenAndUndoNothing) {
   EXPECT_TRUE(report.verdict.passed());
 }
 
+// Long and lossy lines stall their film throughout, with no fault to blame.
+TEST(FiniteProcessors, ExcuseAStallOnlyFromAFaultUntilPlayHasSettled) {
+  const auto failure = [](std::string_view processors, Seconds fault_at, Seconds lasts) {
+    const Scratch scratch;
+    return try_scenario(fmt::format(R"(
+duration_s = 40
+cluster = {{ servers = 2, access_nodes = 1, server_streams = 100, access_streams = 100{} }}
+catalog = {{ titles = 3, length_s = 400, bitrate_kbps = 100 }}
+audience = [{{ viewers = 3, plant = {{ delay_ms = 900, loss = 0.09 }} }}, {{ viewers = 1, plant = {{ loss = 0.6 }} }}]
+fault = [{{ at_s = {}, for_s = {}, kind = "kill", target = "store:1" }}])",
+                                    processors, fault_at, lasts),
+                        scratch.path())
+        .failure;
+  };
+  constexpr std::string_view kFinite = ", cpu_speed = 1";
+  EXPECT_EQ(failure(kFinite, 0, 15), "");
+  EXPECT_THAT(failure("", 0, 15), testing::HasSubstr("BROKEN"));
+  EXPECT_THAT(failure(kFinite, 30, 1), testing::HasSubstr("BROKEN")) << "before the fault";
+  EXPECT_THAT(failure(kFinite, 0, 1), testing::HasSubstr("BROKEN")) << "long after it";
+}
+
 TEST(SwarmDraws, ReachTheRarePaths) {
   const Scratch scratch;
   std::set<std::string> unreached{"boxes.gap_frames",       "boxes.stalls",

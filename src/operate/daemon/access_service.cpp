@@ -56,6 +56,7 @@ access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings&
 
 Json figures_of(const sharing::AccessFigures& policy) {
   return {{"viewers", policy.viewers},
+          {"absent_viewers", policy.absent_viewers},
           {"waiting_controls", policy.waiting_controls},
           {"reserved_streams", to_streams(policy.reserved_streams)},
           {"feeds", policy.feeds},

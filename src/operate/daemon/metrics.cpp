@@ -57,6 +57,7 @@ constexpr Metric kMetrics[] = {
     {"/busy", "busy", "1 while it catches up after running late, and takes no newcomer."},
     {"/buffered", "buffer_seconds", "Film in the synch buffer."},
     {"/policy/reserved_streams", "access_reserved_streams", "Streams reserved toward boxes."},
+    {"/policy/absent_viewers", "absent_viewers", "Viewers with no session whose room is kept."},
     {"/policy/feeds", "feeds", "Server streams that this access node subscribes to."},
     {"/policy/stream_worth", "stream_worth_seconds", "Buffer that is spent to save one stream."},
     {"/policy/waiting_controls", "waiting_controls", "Controls that wait for capacity now."},

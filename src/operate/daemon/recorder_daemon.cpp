@@ -9,6 +9,7 @@
 #include "operate/daemon/trouble_log.h"
 #include "operate/upkeep/purge.h"
 #include "service/store/etcd/agreed_clock.h"
+#include "service/store/etcd/connection.h"
 #include "service/store/etcd/reachability.h"
 
 namespace kvod::daemon {
@@ -26,6 +27,13 @@ Json describe_recordings(const capture::Recorder::Status& status) {
   return recordings;
 }
 
+// A recorder's threads may each be waiting for a store or a server that hangs. It is made to be
+// killed at any moment, so only its spools are worth a wait, and those write ten times a second.
+void exit_unless_stopped_soon(const std::stop_token& has_stopped) {
+  constexpr Duration kTimeToStop = std::chrono::seconds(2);
+  if (store::rest(has_stopped, kTimeToStop)) std::_Exit(0);
+}
+
 }  // namespace
 
 void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
@@ -33,6 +41,7 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
   const auth::Keys keys = cluster::load_keys(cluster);
   const store::StoreConfig store = cluster::store_config(cluster, node);
   const Time started = io::Loop::now();
+  std::jthread deadline;  // first, so that it outlasts the others
   const store::AgreedClock clock(store);
   const store::Reachability reachability(store);
   const capture::Recorder recorder(
@@ -41,7 +50,8 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
        .folder = node.folder,
        .cluster = {store, keys, cluster.all(cluster::Role::kServer).size()},
        .in_file = cluster.directory(),
-       .is_still_needed = std::bind_front(upkeep::is_still_needed, std::cref(cluster)),
+       .is_still_needed =
+           std::bind_front(&upkeep::NeedOfTitles::is_still_needed, upkeep::NeedOfTitles(cluster)),
        .agreed_date = [&clock] { return clock.date(io::Loop::now()); }});
 
   const auto troubles = [&] {
@@ -77,6 +87,7 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
                node.second_address().to_string());
   loop.run();
   spdlog::info("stopped");
+  deadline = std::jthread(exit_unless_stopped_soon);
 }
 
 }  // namespace kvod::daemon

@@ -134,7 +134,9 @@ void Shell::run(Service& service) {
     weigh.set(now + kWeighEvery);
   });
   weigh.set(started_);
-  os::SiblingClocks siblings;
+  // A passing job, such as an ingest, is a stranger: it must not shut the door while it runs.
+  os::SiblingClocks siblings{
+      {"server", "access", "store", "gateway", "recorder", "relay", "boxes", "crowd"}};
   io::Timer weigh_cores(loop_, [&](Time now) {
     service.note_cores_used(cores_.read(now, siblings.read(), io::count_cores()));
     weigh_cores.set(now + kWeighCoresEvery);

@@ -7,7 +7,9 @@
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/survey.h"
+#include "protocol/auth/grant.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/subscribers/subscribers.h"
 
 namespace kvod::upkeep {
 namespace {
@@ -98,12 +100,18 @@ std::vector<const Title*> find_retired_by(const Directory& directory,
   throw Error("give the id of one of them: {}", fmt::join(ids, ", "));
 }
 
-bool is_still_needed(const cluster::Cluster& cluster, const Title& title) {
-  const Directory directory = store::Catalog(cluster::store_config(cluster)).read();
+bool NeedOfTitles::is_still_needed(const Title& title) {
+  const Directory directory = store::Catalog(cluster::store_config(cluster_)).read();
   std::vector<cluster::Node> nodes = access_nodes_in(directory);
-  std::ranges::move(running_unlisted(cluster, directory), std::back_inserter(nodes));
-  const cluster::AdminClient admin(cluster::load_keys(cluster));
-  return !reason_to_keep(title, directory, nodes, admin).empty();
+  std::ranges::move(running_unlisted(cluster_, directory), std::back_inserter(nodes));
+  const cluster::AdminClient admin(cluster::load_keys(cluster_));
+  std::erase_if(viewers_, [&](const auto& each) { return directory.find(each.first) == nullptr; });
+  if (!reason_to_keep(title, directory, nodes, admin).empty()) return true;
+  const auto found = store::Subscribers(cluster::store_config(cluster_))
+                         .find_viewers({&title}, viewers_[title.id]);
+  if (found.empty()) return false;
+  viewers_[title.id] = found.at(title.id);
+  return true;
 }
 
 Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& name, bool force) {
@@ -115,14 +123,25 @@ Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& n
     std::ranges::move(running_unlisted(cluster, directory), std::back_inserter(nodes));
   }
   Purge done;
+  const auto keep = [&](const Title& title, const std::string& reason) {
+    done.refusals.push_back(
+        fmt::format("'{}' is kept: {}; --force goes ahead", title.name, reason));
+  };
+  std::vector<const Title*> unwatched;
   for (const Title* title : find_retired(directory, name)) {
     const std::string reason = force ? "" : reason_to_keep(*title, directory, nodes, admin);
-    if (reason.empty()) {
+    reason.empty() ? unwatched.push_back(title) : keep(*title, reason);
+  }
+  std::map<TitleId, SubscriberId> absent;
+  if (!force) absent = store::Subscribers(cluster::store_config(cluster)).find_viewers(unwatched);
+  for (const Title* title : unwatched) {
+    if (const auto viewer = absent.find(title->id); viewer != absent.end()) {
+      keep(*title, fmt::format("subscriber {} is still watching it, or may come back to it within "
+                               "{} hours of its retirement",
+                               raw(viewer->second), auth::Grant::kLasts.count()));
+    } else {
       catalog.purge(*title);
       done.erased.push_back(*title);
-    } else {
-      done.refusals.push_back(
-          fmt::format("'{}' is kept: {}; --force goes ahead", title->name, reason));
     }
   }
   return done;

@@ -119,18 +119,23 @@ Restoration restore(const cluster::Cluster& cluster,
     }
   };
   if (file) {
-    done.restored =
-        store::restore(config, *file, running, [&](const store::CatalogChanges& changes) {
-          store::Client client(config, 15s);
-          store::note_that_a_node_is_awaited(client);
-          review_orders();
-          // The backup has the attachments of every other title.
-          done.without_attachments = bring_back_attachments(cluster, [&](const Title& title) {
-            return std::ranges::binary_search(changes.added, title.name) ||
-                   std::ranges::binary_search(changes.changed, title.name) ||
-                   std::ranges::binary_search(changes.retired, title.name);
-          });
-        });
+    capture::Orders orders(config);
+    const auto amend_order = [&](std::string value) {
+      if (const auto name = orders.repeat_call_off(value)) done.orders_called_off.push_back(*name);
+      return value;
+    };
+    const auto last_step = [&](const store::CatalogChanges& changes) {
+      store::Client client(config, 15s);
+      store::note_that_a_node_is_awaited(client);
+      review_orders();
+      // The backup has the attachments of every other title.
+      done.without_attachments = bring_back_attachments(cluster, [&](const Title& title) {
+        return std::ranges::binary_search(changes.added, title.name) ||
+               std::ranges::binary_search(changes.changed, title.name) ||
+               std::ranges::binary_search(changes.retired, title.name);
+      });
+    };
+    done.restored = store::restore(config, *file, running, last_step, amend_order);
   } else {
     done.restored = store::restore_from_nodes(config, running);
     review_orders();

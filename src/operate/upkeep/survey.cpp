@@ -64,8 +64,12 @@ std::string node_text(const Json& node) {
                                               100 * number("/flash/used_bytes") /
                                                   std::max(1.0, number("/flash/size_bytes")),
                                               number("/flash/titles"), number("/flash/viewers"));
-  return fmt::format("{}, {} viewers, buffer {:.0f}% full, {} controls waiting{}", sending,
-                     number("/sessions"), 100 * number("/buffered") / number("/budget/buffer_s"),
+  const double absent = number("/policy/absent_viewers");
+  const std::string kept =
+      absent == 0 ? "" : fmt::format(", room kept for {} who may come back", absent);
+  return fmt::format("{}, {} viewers{}, buffer {:.0f}% full, {} controls waiting{}", sending,
+                     number("/sessions"), kept,
+                     100 * number("/buffered") / number("/budget/buffer_s"),
                      number("/policy/waiting_controls"), flash);
 }
 

@@ -177,13 +177,18 @@ Duration Reassembler::patience(const Entry& entry, bool urgent) const {
 Time Reassembler::ask_time(Time now, const Entry& entry) const {
   const Duration quiet = kQuiet + spread_ * 3 / 2;
   const bool urgent = owner_.urgent(now, entry.block.name());
-  if (entry.asks == 0) return entry.heard + quiet + patience(entry, urgent);
+  if (entry.asks == 0) {
+    const bool has_ended = entry.reached >= entry.block.shape().packets();
+    return entry.heard + quiet +
+           std::max(patience(entry, urgent), has_ended ? Duration{} : limits_.line_pause);
+  }
   if (!urgent && entry.unanswered > 1 && entry.block.lacking() > kLongRun) {
     return entry.asked_at + kFragmentRetry;
   }
   const Duration retry =
       Backoff{round_trip_ + quiet, kSlowestRetry}.ceiling(entry.unanswered - kPromptAsks + 1);
-  return std::max(entry.asked_at + retry, entry.heard + quiet);
+  return std::max(entry.asked_at + std::max(retry, limits_.line_pause),
+                  entry.heard + std::max(quiet, limits_.line_pause));
 }
 
 std::vector<Hole> Reassembler::take_holes(Time now) {

@@ -28,6 +28,7 @@ struct ReassemblyLimits {
   Duration round_trip = std::chrono::milliseconds(20);  // assumed until one is measured
   Duration give_up = std::chrono::seconds(3);           // on a block that has been idle so long
   bool keeps_payloads = true;  // otherwise it only counts packets, and its blocks come out hollow
+  Duration line_pause{};       // a silence that a slow line explains, and so no sign of loss
 };
 
 struct ReassemblyCounters {

@@ -280,7 +280,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     if (!boxes_.knows_date(now)) upstream_.ask_date(now);
     health_.review(now, governor_.excuses_servers());
     if (health_.finds_damage(now)) damage_.excuse();
-    gauges_.review_intake(now, fetcher_.use(), health_.most_lose_film(), upstream_.intake());
+    gauges_.review_intake(now, fetcher_.use(), health_.most_lose_film(), upstream_.intake(),
+                          links_);
     fetcher_.set_late(governor_.rations_asks());
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);
@@ -307,6 +308,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
               .late_alone = behind >= transport::Link::kTimeout && !links_.most_peers_are_late()});
     supply_.set_late(now, governor_.is_short_of_time());
     sessions_.obey(now, governor_);
+    if (!governor_.admits_newcomers()) ++counters_["beats_without_time"];
   }
 
   void answer(Time now, const auth::Caller& caller, const wire::FromBox& message) {

@@ -24,6 +24,13 @@ TitleId registered_title(const Session& session) {
   return session.stage == Stage::kAdmitted ? session.title : TitleId{};
 }
 
+// A gateway gives such a viewing the film as it was then, which no newcomer could have.
+bool predates_protection(const auth::Claim& claim, const std::optional<auth::Grant>& verified,
+                         const Title& title) {
+  return claim.terms && claim.terms->is_gateways && title.protection &&
+         (!verified || verified->opened < store::Date(title.protection_set_at));
+}
+
 }  // namespace
 
 AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller& caller,
@@ -67,7 +74,9 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
     return Ignore{};
   };
   const std::optional<Refusal> barred = check_newcomer(now, caller.claim, title);
-  if (ended != nullptr && (want.reconnects() || (barred && want.has_current()))) return *ended;
+  if (ended != nullptr && (insists_on_its_grant(want) || (barred && want.has_current()))) {
+    return *ended;
+  }
   // A box that is playing heeds only a code that ends its session.
   if (barred && !proven) {
     return refuse(want.has_current() ? wire::GRANT_ENDED : barred->code, barred->text);
@@ -166,6 +175,10 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   if (!evidence.verified) ++counters_["ticket_rejected"];
   queries_[screen] = {title.id};
   search.shown = evidence.verified;
+  if (want.only_if_open()) search.widen_to(Scope::kEveryFilm);
+  if (want.reconnects() && predates_protection(claim, evidence.verified, title)) {
+    search.widen_to(Scope::kEveryWitness);
+  }
   lookup_.ask(now, search, [=, this](Time then, Reply reply, auto found) {
     const std::optional<auth::Grant>& shown = search.shown;
     if (search.scope == Scope::kEveryWitness) {

@@ -187,8 +187,11 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request,
   const Title* title = directory_.find_even_if_erased(TitleId{request.title()});
   if (title == nullptr) ++counters_["title_unknown"];
   if (title == nullptr || !attends(now, caller)) return;
-  const bool removes = request.bookmark() && request.removes();
-  if (request.frame() < 0 || (request.frame() > title->timeline.extent.end && !removes)) {
+  const Extent& extent = title->timeline.extent;
+  const bool is_past_the_end =
+      request.frame() > extent.end && !(request.bookmark() && request.removes());
+  // A stop can reach the store so late that boxes have passed the end that it gives.
+  if (request.frame() < 0 || (is_past_the_end && !extent.live_since)) {
     ++counters_["box_message_malformed"];
     return;
   }
@@ -235,6 +238,7 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request,
   if (!date) return;
 
   store::Save save = read_save(request, claim.subscriber, claim.screen(), *title, *date);
+  if (is_past_the_end) save.frame = extent.last() - title->place_shift;
   if (admitted) save.grant = to_stored(*grant, end_of_grant(request));
   save.is_relayed = !plays_here && !request.closing();
   const bool unattended = request.unattended();

@@ -129,11 +129,13 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
 
 // A node that is late loses film in its own sockets.
 void Gauges::review_intake(Time now, const transport::IntakeMeter::Use& use, bool most_lose_film,
-                           IntakeShares& shares) {
-  intake_.advance(now, use, most_lose_film && !governor_.excuses_servers());
+                           IntakeShares& shares, transport::Links& links) {
+  intake_.advance(now, use, most_lose_film && !governor_.excuses_servers(),
+                  links.shared_queue(now));
   const Rate feeds = policy_.intake(now);
   shares.set_link(feeds, intake_.spare_beside(feeds, now));
   if (intake_.was_overrun(now)) shares.ration(now);
+  links.set_intake_full(intake_.can_drain_queue(feeds, now));
 }
 
 Troubles Gauges::troubles() const {

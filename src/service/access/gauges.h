@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/transport/link/links.h"
 #include "protocol/transport/measure/cpu_meter.h"
 #include "protocol/transport/measure/intake_meter.h"
 #include "service/access/echo_panel.h"
@@ -25,9 +26,10 @@ class Gauges {
   // Every 50 ms or so. `lag`: how long after its time this call has come.
   // `lateness`: the longest that the node, or most of its servers, have lately been held up.
   void review(Time now, Duration lag, Duration lateness);
-  // As often. It gives `shares` what the servers may send beside the node's feeds.
+  // As often. It gives `shares` what the servers may send beside the node's feeds, and has `links`
+  // tell them of a queue that is not theirs.
   void review_intake(Time now, const transport::IntakeMeter::Use& use, bool most_lose_film,
-                     IntakeShares& shares);
+                     IntakeShares& shares, transport::Links& links);
   void note_strain(Time now, double strain);
   void note_cores_used(double share) { governor_.note_cores_used(share); }
   EchoPanel& panel() { return panel_; }

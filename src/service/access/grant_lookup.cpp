@@ -1,26 +1,11 @@
 #include "service/access/grant_lookup.h"
 
+#include "service/store/viewing_record.h"
+
 namespace kvod::access {
 namespace {
 
 constexpr Duration kPatience = std::chrono::milliseconds(500);  // ten of the store's batches
-
-// Another film was opened after the grant's session, and shown after this film was last shown.
-bool has_gone_on(std::uint8_t screen, TitleId film, store::Date session_began,
-                 const std::vector<store::Position>& positions) {
-  store::Date here{};
-  store::Date elsewhere{};
-  for (const auto& [title, places] : positions) {
-    const store::SavedPlace* place = places.own(screen);
-    if (place == nullptr) continue;
-    if (title == film) {
-      here = place->reached;
-    } else if (place->began > session_began) {
-      elsewhere = std::max(elsewhere, place->reached);
-    }
-  }
-  return elsewhere > here;
-}
 
 // The end of an earlier session says nothing of the grant that is shown.
 bool has_found_its_end(const GrantLookup::Search& search) {
@@ -52,7 +37,7 @@ void GrantLookup::hear(Time now, std::uint64_t number, const store::Recalled& re
 void GrantLookup::hear(Time now, std::uint64_t number,
                        const std::vector<store::Position>& positions) {
   auto& [screen, film, title, scope, found, shown] = open_.at(number).search;
-  if (found && has_gone_on(screen.second, film, found->session_began, positions)) {
+  if (found && store::has_gone_on(screen.second, film, found->session_began, positions)) {
     found->end = store::SessionEnd::kDisplaced;
   }
   settle(now, number);

@@ -31,7 +31,11 @@ Refusal ended_by(SessionEnd end) {
 // The store knows of closes and of later viewings, unless the box's copy is newer than its own.
 GrantFinding weigh(const wire::Want& want, const GrantEvidence& evidence) {
   const auto& [verified, stored, token_admits] = evidence;
-  if (verified && (!stored || stored->session_began < verified->began)) return *verified;
+  const auto is_news_to_the_store = [&](const auth::Grant& shown) {
+    return !stored || (stored->session_began < shown.began &&
+                       !stored->is_goodbye_to(shown.viewing, shown.opened));
+  };
+  if (verified && is_news_to_the_store(*verified)) return *verified;
   if (!stored) return NoGrant{};
   const TitleId title{want.title()};
   if (stored->viewing == viewing_named_by(want)) {
@@ -39,8 +43,13 @@ GrantFinding weigh(const wire::Want& want, const GrantEvidence& evidence) {
     const store::Date ends = verified ? std::max(stored->ends, verified->ends) : stored->ends;
     return auth::Grant{title, stored->viewing, stored->opened, ends};
   }
-  // A grant needs no signature to count against the box that shows it.
-  if (!want.ticket().empty() && want.reconnects()) return displaced();
+  // A grant needs no signature to count against the box that shows it. But a viewer who chooses the
+  // film may have gone on in it at another gateway, which took the grant over under a new number.
+  const bool has_gone_on_in_it =
+      !want.reconnects() && verified && stored->is_open() && stored->edition == verified->title;
+  if (!want.ticket().empty() && insists_on_its_grant(want) && !has_gone_on_in_it) {
+    return displaced();
+  }
   // A box that has rebooted holds nothing, and gets what is left of its screen's grant.
   if (!stored->is_open() || !token_admits) return NoGrant{};
   return auth::Grant{title, want.session(), stored->opened, stored->ends};
@@ -56,6 +65,10 @@ std::optional<Refusal> check_term(store::Date ends, SubscriberId subscriber,
 }
 
 }  // namespace
+
+bool insists_on_its_grant(const wire::Want& want) {
+  return want.reconnects() || want.only_if_open();
+}
 
 GrantFinding find_grant(const wire::Want& want, SubscriberId subscriber,
                         const GrantEvidence& evidence, const store::StopList& stop_list,
@@ -119,7 +132,8 @@ store::StoredGrant to_stored(const auth::Grant& grant, SessionEnd end) {
           .opened = grant.opened,
           .ends = grant.ends,
           .session_began = grant.began,
-          .end = end};
+          .end = end,
+          .edition = grant.title};
 }
 
 store::Save save_of(ScreenId screen, const Title& title, const auth::Grant& grant, store::Date date,

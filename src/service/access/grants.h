@@ -21,6 +21,9 @@ struct NoGrant {};
 // A Refusal says how the grant that the box holds has ended.
 using GrantFinding = std::variant<NoGrant, auth::Grant, Refusal>;
 
+// Whether the box wants a refusal if its grant has ended, and not a new viewing of the same title.
+bool insists_on_its_grant(const wire::Want& want);
+
 GrantFinding find_grant(const wire::Want& want, SubscriberId subscriber,
                         const GrantEvidence& evidence, const store::StopList& stop_list,
                         store::Date date);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/transport/measure/cpu_meter.h"
 #include "service/access/test_node.h"
 
 namespace kvod::access::test {
@@ -9,7 +10,29 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class LateNode : public Node, wire::Endpoint {
+// Makes a host's endpoint wait so long between its turns.
+class Turns final : wire::Endpoint {
+ public:
+  Turns(Host& host, Duration length) : inner_(*host.endpoint), length_(length) {
+    host.endpoint = this;
+  }
+
+ private:
+  void receive(Time at, Address from, ByteView datagram) override {
+    inner_.receive(at, from, datagram);
+  }
+  void advance(Time at) override {
+    inner_.advance(at);
+    free_at_ = at + length_;
+  }
+  Time deadline() const override { return std::max(inner_.deadline(), free_at_); }
+
+  wire::Endpoint& inner_;
+  Duration length_;
+  Time free_at_{};
+};
+
+class LateNode : public Node {
  protected:
   LateNode() : Node(300) {}
 
@@ -21,23 +44,10 @@ class LateNode : public Node, wire::Endpoint {
     run(2s);
     ASSERT_EQ(status().sessions, viewers);
   }
-  void take_turns_of(Duration length) {
-    turn_ = length;
-    node_host.endpoint = this;
-  }
+  void take_turns_of(Duration length) { turns_.emplace(node_host, length); }
 
  private:
-  void receive(Time at, Address from, ByteView datagram) override {
-    node->receive(at, from, datagram);
-  }
-  void advance(Time at) override {
-    node->advance(at);
-    free_at_ = at + turn_;
-  }
-  Time deadline() const override { return std::max(node->deadline(), free_at_); }
-
-  Duration turn_{};
-  Time free_at_{};
+  std::optional<Turns> turns_;
 };
 
 TEST_F(LateNode, SendsFilmThoughItAnswersACrowdInEveryTurn) {
@@ -69,6 +79,49 @@ TEST_F(LateNode, SeldomRepeatsItselfToABoxThatItDoesNotHear) {
   repeats_in_a_second(1);
   ASSERT_TRUE(status().busy);
   EXPECT_EQ(repeats_in_a_second(1), 2);
+}
+
+// Their turns are too short to count as hold-ups, as those of a saturated server are.
+class StrainedServers : public Node {
+ protected:
+  StrainedServers() : Node(3000) {
+    Title film = *directory.find(kFilm);
+    film.rate = from_streams(kRate);
+    directory.put(film);
+    block_bytes *= kRate;
+    synch_buffer *= kRate;
+    start_node();
+  }
+
+  // A turn sends only so much of the budget, so that says how much film they can send.
+  void strain_with_a_budget_of(double streams) {
+    for (Server& server : servers) server.logic.set_budget(from_streams(streams));
+    run(1s);
+    for (int each = 1; each <= kViewers; ++each) viewer(each, 50 * each, 50ms);
+    run(2s);
+    ASSERT_GE(status().sessions, transport::CpuMeter::kCrowd);
+    for (Server& server : servers) turns_.emplace_back(server, 45ms);
+    for (const Time until = now + 10s; now < until; run(100ms)) {
+      for (Server& server : servers) server.logic.note_strain(now, 1);
+      was_short_of_time_ |= boxes.front().beacon.busy();
+    }
+  }
+
+  static constexpr int kViewers = 130;
+  static constexpr int kRate = 10;
+
+  std::deque<Turns> turns_;
+  bool was_short_of_time_ = false;
+};
+
+TEST_F(StrainedServers, WhoseFilmFallsBehindMakeTheNodeShortOfTimeToo) {
+  strain_with_a_budget_of(1800);
+  EXPECT_TRUE(was_short_of_time_);
+}
+
+TEST_F(StrainedServers, WhoseFilmIsOnTimeLeaveTheNodePunctual) {
+  strain_with_a_budget_of(20000);
+  EXPECT_FALSE(was_short_of_time_);
 }
 
 }  // namespace

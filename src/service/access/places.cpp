@@ -22,6 +22,23 @@ store::Save::Kind kind_of(const wire::Save& save) {
   return kPosition;
 }
 
+// A displaced screen must not outrank its displacer, so its last place ranks as a quit after
+// unattended play does: as of its place before.
+bool is_displaced(const wire::Save& save) { return save.ending().stopped_by() == wire::DISPLACED; }
+
+Attendance attendance_of(const wire::Save& save) {
+  if (is_displaced(save)) return Attendance::kUnattended;
+  if (!save.unattended()) return Attendance::kAttended;
+  return save.key_came_late() ? Attendance::kAskedEarlier : Attendance::kUnattended;
+}
+
+store::Parting parting_of(const wire::Save& save) {
+  using enum store::Parting;
+  if (!save.closing()) return kNone;
+  const bool was_watching = is_displaced(save) && !save.unattended();
+  return save.ending().viewer_left() || was_watching ? kViewerLeft : kClosed;
+}
+
 }  // namespace
 
 store::Save read_save(const wire::Save& request, SubscriberId subscriber, std::uint8_t screen,
@@ -30,10 +47,6 @@ store::Save read_save(const wire::Save& request, SubscriberId subscriber, std::u
   const bool unseen = request.unchosen() || request.unshown();
   const std::int64_t touched_ms =
       request.touched_ms() != 0 ? request.touched_ms() : request.began_ms();
-  // A displaced screen must not outrank its displacer, so its last place ranks as a quit after
-  // unattended play does: as of its place before.
-  const bool is_displaced = ending.stopped_by() == wire::DISPLACED;
-  const bool was_watching = is_displaced && !request.unattended();
   return {.viewing = {subscriber, title.film_key()},
           .session = request.session(),
           .began = date_until(request.began_ms(), store::Date::max()),
@@ -41,13 +54,11 @@ store::Save read_save(const wire::Save& request, SubscriberId subscriber, std::u
           .kind = kind_of(request),
           .frame = std::min(request.frame(), kBeyondAnyFilm) - title.place_shift,
           .date = date_until(request.date_ms(), now),
-          .closing = request.closing(),
+          .parting = parting_of(request),
           .screen = screen,
           .finished = request.finished() || (ending.reached_end() && request.frame() == 0),
           .evidence = unseen ? Evidence::kFetched : evidence_numbered(request.evidence()),
-          .unattended = request.unattended() || is_displaced,
-          .key_came_late = request.key_came_late() && !is_displaced,
-          .viewer_left = ending.viewer_left() || was_watching,
+          .attendance = attendance_of(request),
           .touched = date_until(touched_ms, now)};
 }
 

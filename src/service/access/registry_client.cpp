@@ -91,13 +91,21 @@ bool RegistryClient::has_missed_protection(const Title& title) const {
   return !title.protection && told != protected_at_.end() && told->second > title.protection_set_at;
 }
 
+// Each new entry drops those of titles that have gone, so there are no more than the catalog has.
+void RegistryClient::note_protection(TitleId title, std::chrono::milliseconds set_at) {
+  if (!protected_at_.contains(title)) {
+    std::erase_if(protected_at_,
+                  [this](const auto& told) { return directory_.find(told.first) == nullptr; });
+  }
+  protected_at_[title] = std::max(protected_at_[title], set_at);
+}
+
 void RegistryClient::hear(ServerId server, const wire::link::ViewingReply& reply) {
   const auto found = open_.find(reply.question());
   if (found == open_.end()) return;
   Question& question = found->second;
   if (reply.protected_ms() != 0) {
-    std::chrono::milliseconds& latest = protected_at_[question.title];
-    latest = std::max(latest, std::chrono::milliseconds(reply.protected_ms()));
+    note_protection(question.title, std::chrono::milliseconds(reply.protected_ms()));
   }
   const store::StoredGrant grant = grant_in(reply);
   // The word about the latest session counts, and one server may have missed that session's close.

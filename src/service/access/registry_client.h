@@ -64,6 +64,7 @@ class RegistryClient {
   Questions::iterator pose(Time now, wire::link::Viewing viewing, Done done, Quorum quorum);
   std::vector<ServerId> send(const wire::link::Viewing& viewing, Quorum quorum);
   void settle(Questions::iterator question);
+  void note_protection(TitleId title, std::chrono::milliseconds set_at);
 
   const Directory& directory_;
   transport::Links& links_;

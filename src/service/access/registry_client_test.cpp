@@ -1,3 +1,5 @@
+#include "service/access/registry_client.h"
+
 #include <gtest/gtest-spi.h>
 
 #include "service/access/test_node.h"
@@ -120,6 +122,51 @@ TEST_F(Registered, ItsOwnNodeTakesARebootedBoxBackAtOnceButWaitsForAnotherTitle)
   EXPECT_EQ(events("takeovers"), 1);
   EXPECT_EQ(node->sessions_of(SubscriberId{1}, now).at(0).box, switched.address);
   EXPECT_FALSE(is_admitted(switched));
+}
+
+// It has no link, so it hears only the replies that a test hands it.
+class ToldOfProtections : public testing::Test, wire::Network, transport::Links::Listener {
+ protected:
+  void tell_of_protection(const Title& title) {
+    registry.tell_admitted({}, {}, {.title = title.id}, [](auto&&...) {});
+    wire::link::ViewingReply reply;
+    reply.set_question(++questions_);
+    reply.set_protected_ms(1);
+    registry.hear(ServerId{0}, reply);
+  }
+
+  Directory directory;
+  transport::Counters counters;
+  auth::Keys keys = auth::Keys::from_seed(1);
+  transport::Links links{0, keys, 1, *this, *this, counters};
+  RegistryClient registry{directory, links};
+
+ private:
+  void send(Address /*to*/, ByteView /*datagram*/) override {}
+  void send(Address /*to*/, wire::Train /*train*/) override {}
+  void join(Address /*group*/, Address /*source*/) override {}
+  void leave(Address /*group*/) override {}
+  void link_up(Time /*now*/, std::uint32_t /*peer*/) override {}
+  void link_down(Time /*now*/, std::uint32_t /*peer*/) override {}
+  void message(Time /*now*/, std::uint32_t /*peer*/,
+               const wire::link::Message& /*message*/) override {}
+
+  std::uint64_t questions_ = 0;
+};
+
+TEST_F(ToldOfProtections, ANodeForgetsOnlyThoseOfTitlesThatHaveGone) {
+  const Title kept{.id = TitleId{1}, .name = "kept"};
+  const Title purged{.id = TitleId{2}, .name = "purged"};
+  const Title next{.id = TitleId{3}, .name = "next"};
+  for (const Title& title : {kept, purged, next}) directory.put(title);
+  tell_of_protection(kept);
+  tell_of_protection(purged);
+  ASSERT_TRUE(registry.has_missed_protection(purged));
+  directory.erase(purged.id);
+  tell_of_protection(next);
+  EXPECT_FALSE(registry.has_missed_protection(purged));
+  EXPECT_TRUE(registry.has_missed_protection(kept));
+  EXPECT_TRUE(registry.has_missed_protection(next));
 }
 
 }  // namespace

@@ -159,7 +159,7 @@ class Cluster : store::SessionStore {
   // In place of the one that runs, if any.
   void start_node() {
     node.emplace(Config{.streams = from_streams(node_streams),
-                        .synch_buffer = from_stream_seconds(1000),
+                        .synch_buffer = from_stream_seconds(synch_buffer),
                         .box_buffer = 4,
                         .bitrate_kbps = kBitrateKbps,
                         .groups = {{0xEF020000, 1}, 100},
@@ -205,6 +205,7 @@ class Cluster : store::SessionStore {
 
   double node_streams;
   bool restarted;
+  Seconds synch_buffer = 1000;
   std::uint64_t starts = 0;
   std::size_t block_bytes = 6000;
   std::size_t picture_bytes = 6000;  // of a scan

@@ -5,6 +5,9 @@ namespace {
 
 // Newcomers leave this share of a server's time to controls, and to catching up after a hold-up.
 constexpr double kTimeKeptFree = 0.1;
+// What a server says that it is behind by when only its film is. Access nodes notice so much, and
+// still find out soon if it dies.
+constexpr Duration kLagOfLateFilm = 3 * capacity::Governor::kBeat;
 
 std::size_t streams_in(Rate rate) { return static_cast<std::size_t>(to_streams(rate)); }
 
@@ -58,9 +61,10 @@ void Gauges::govern(Time now, Duration lag) {
                                                                          processors_.capacity()});
 }
 
-void Gauges::advance(Time now, Duration lag, const transport::Links& links) {
-  const transport::LinkMeter::Orders orders =
-      link_.advance(now, sender_.link_use(), delays_.size());
+void Gauges::advance(Time now, Duration lag, transport::Links& links) {
+  transport::LinkMeter::Use use = sender_.link_use();
+  use.some_are_spared = links.one_peers_intake_is_full();
+  const transport::LinkMeter::Orders orders = link_.advance(now, use, delays_.size());
   disk_.advance(now);
   // A saturated server still has short turns, so its timers hide how far behind it is.
   cpu_.note_lag(std::max({lag, sender_.lateness(now), links.longest_unread()}));
@@ -80,6 +84,10 @@ void Gauges::advance(Time now, Duration lag, const transport::Links& links) {
                 .may_grow = may_grow});
   }
   govern(now, lag);
+  // Access nodes would take a server with short turns for punctual, and ask it for ever more.
+  if (governor_.rations_film(now) && sender_.arrears().are_general(now)) {
+    links.note_lag(now, kLagOfLateFilm);
+  }
   sender_.follow(orders);
   sender_.ration(governor_.rations_film(now));
   const Rate streams =

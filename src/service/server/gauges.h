@@ -25,9 +25,11 @@ class Gauges {
   void note_strain(Time now, double strain);
   void note_cores_used(double share) { governor_.note_cores_used(share); }
   // `lag`: how long after its time this call has come.
-  void advance(Time now, Duration lag, const transport::Links& links);
+  void advance(Time now, Duration lag, transport::Links& links);
 
   Rate budget() const { return budget_; }
+  // As far as its processor time goes. Policy has been told the same.
+  bool admits_newcomers() const { return limits_.admits_newcomers; }
   Troubles troubles() const;
 
  private:

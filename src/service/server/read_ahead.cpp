@@ -34,14 +34,17 @@ ReadAhead::Entry* ReadAhead::touch(Time now, const wire::BlockName& name) {
   Entry& entry = found->second;
   if (entry.block || entry.state == Entry::State::kAwaited) entry.touched = now;
   read_if_stored(now, name, entry);
-  read_if_hung(now, name, entry, answered_up_to_);
+  // A bad sector hangs every read of it, and each holds one of the film's few threads.
+  if (may_repeat(entry, answered_up_to_) && repeated_.try_emplace(name.title, name).second) {
+    read(now, name, entry);
+  }
   return &entry;
 }
 
 // A read that began while the disk was ill can hang for long after the disk is well.
-void ReadAhead::read_if_hung(Time now, const wire::BlockName& name, Entry& entry, Time as_of) {
+bool ReadAhead::may_repeat(const Entry& entry, Time as_of) const {
   const bool hangs = entry.state == Entry::State::kReading && entry.read_at + kHungAfter <= as_of;
-  if (hangs && reading_ < kMaxReading) read(now, name, entry);
+  return hangs && reading_ < kMaxReading;
 }
 
 // The wait for a recorder is no fault of the disk's, so the read begins only after it.
@@ -54,7 +57,7 @@ void ReadAhead::read_if_stored(Time now, const wire::BlockName& name, Entry& ent
 void ReadAhead::read(Time now, const wire::BlockName& name, Entry& entry) {
   entry.read_at = now;
   ++reading_;
-  latest_ = name;
+  if (reads_ == 0) probe_ = name;
   disk_.began(now);
   shelf_.read(name, [this, name, now](Time at, wire::BlockRef block) {
     disk_.finished(now, block ? block->shape().bytes : 0);
@@ -68,6 +71,11 @@ void ReadAhead::read(Time now, const wire::BlockName& name, Entry& entry) {
 // A failed read stays for a moment too, so that it is not repeated at full speed.
 void ReadAhead::finish(Time now, const wire::BlockName& name, wire::BlockRef block) {
   --reading_;
+  probe_ = name;
+  if (const auto repeat = repeated_.find(name.title);
+      repeat != repeated_.end() && repeat->second == name) {
+    repeated_.erase(repeat);
+  }
   const auto found = entries_.find(name);
   // Of two reads of one block, only the first to end counts.
   if (found == entries_.end() || found->second.state != Entry::State::kReading) return;
@@ -83,10 +91,10 @@ void ReadAhead::finish(Time now, const wire::BlockName& name, wire::BlockRef blo
 }
 
 void ReadAhead::exercise(Time now) {
-  if (const auto found = entries_.find(latest_); found != entries_.end()) {
-    read_if_hung(now, latest_, found->second, now);
-  } else {
-    touch(now, latest_);
+  if (const auto found = entries_.find(probe_); found == entries_.end()) {
+    touch(now, probe_);
+  } else if (may_repeat(found->second, now)) {
+    read(now, probe_, found->second);
   }
 }
 

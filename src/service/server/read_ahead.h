@@ -51,7 +51,7 @@ class ReadAhead final : public transport::BlockSource {
 
   Entry* touch(Time now, const wire::BlockName& name);
   void read_if_stored(Time now, const wire::BlockName& name, Entry& entry);
-  void read_if_hung(Time now, const wire::BlockName& name, Entry& entry, Time as_of);
+  bool may_repeat(const Entry& entry, Time as_of) const;
   void read(Time now, const wire::BlockName& name, Entry& entry);
   void finish(Time now, const wire::BlockName& name, wire::BlockRef block);
 
@@ -64,8 +64,9 @@ class ReadAhead final : public transport::BlockSource {
   std::size_t reading_ = 0;
   std::uint64_t reads_ = 0;
   Duration time_reading_{};
-  wire::BlockName latest_;  // to be read
-  Time answered_up_to_;     // when the newest read began that has ended
+  wire::BlockName probe_;  // the last whose read has ended, or else the last to be read
+  Time answered_up_to_;    // when the newest read began that has ended
+  absl::flat_hash_map<TitleId, wire::BlockName> repeated_;  // whose read is under way once more
 };
 
 }  // namespace kvod::server

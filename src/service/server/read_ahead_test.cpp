@@ -59,6 +59,29 @@ TEST_F(ReadAheadTest, ExercisesADiskThoughItsLatestReadHangs) {
   EXPECT_EQ(reads.size(), 3);
 }
 
+TEST_F(ReadAheadTest, BadSectorsOfAFilmHoldOneMoreThreadBetweenThem) {
+  const auto block = [](int after) {
+    return wire::BlockName{kName.title, kName.track, kName.index + after};
+  };
+  constexpr int kSound = 20;
+  for (int sound = 0; sound < kSound; ++sound) {
+    for (const int bad : {0, 1}) EXPECT_FALSE(blocks.find(now, block(bad)));
+    blocks.expect(now += 1s, block(2 + sound));
+    finish_read();
+  }
+  EXPECT_EQ(reads.size() - kSound, 3);
+}
+
+TEST_F(ReadAheadTest, ExercisesADiskWithABlockThatItHasAnsweredFor) {
+  blocks.find(now, kName);
+  finish_read();
+  blocks.expect(now, {kName.title, kName.track, kName.index + 1});
+  blocks.drop_stale(now += 5s);
+  blocks.exercise(now);
+  finish_read();
+  EXPECT_TRUE(blocks.find(now, kName));
+}
+
 TEST_F(ReadAheadTest, KeepsABlockUntilEachStreamThatExpectsItHasTakenIt) {
   blocks.expect(now, kName);
   blocks.expect(now, kName);

@@ -217,6 +217,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
 
   void beat(Time now) {
     gauges_.advance(now, now - std::exchange(beat_at_, now + kBeat), links_);
+    if (!gauges_.admits_newcomers()) ++counters_["beats_without_time"];
     links_.review(now, directory_);
     blocks_.drop_stale(now, links_.lateness());
     if (disk_.is_limited()) blocks_.exercise(now);

@@ -254,6 +254,7 @@ AccessFigures AccessPolicy::figures(Time now) const {
   const capacity::Budget& budget = state_->plant_.budget();
   const Rate unleased = budget.streams() - budget.reserved() - budget.starting();
   return {.viewers = state_->viewers_.size(),
+          .absent_viewers = state_->plant_.reservations().absent_viewers(),
           .waiting_controls = state_->requests_.waiting(),
           .rushed = state_->work_.is_rushed(now),
           .reserved_streams = budget.reserved() + budget.starting(),

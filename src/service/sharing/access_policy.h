@@ -109,6 +109,7 @@ struct FeedView {
 
 struct AccessFigures {
   std::size_t viewers = 0;
+  std::size_t absent_viewers = 0;  // who have no session, and whose room is kept
   std::size_t waiting_controls = 0;
   bool rushed = false;  // by far more requests than a storm of controls brings
   Rate reserved_streams;

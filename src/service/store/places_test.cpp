@@ -34,7 +34,8 @@ struct Player : Save {
     ++sequence;
     frame = its_frame;
     date = when;
-    grant = {session, began, began + 12h, began, closing ? SessionEnd::kQuit : SessionEnd::kNotYet};
+    grant = {session, began, began + 12h, began,
+             parting != Parting::kNone ? SessionEnd::kQuit : SessionEnd::kNotYet};
     return static_cast<const Save&>(*this);
   }
 };
@@ -66,9 +67,10 @@ TEST_F(PlaceRules, ExpiryNeverBringsBackAPlaceThatWasOvertaken) {
   Player paused(kTv, kFriday);
   store(paused.reaches(1005, kFriday + 1min));
   Player phone(kPhone, kFriday + 2min);
-  phone.finished = phone.closing = true;
+  phone.finished = true;
+  phone.parting = Parting::kClosed;
   store(phone.reaches(2999, kFriday + 3min));
-  paused.closing = true;
+  paused.parting = Parting::kClosed;
   record.save(paused.reaches(1005, kFriday + 1min), kFriday + 1h);
 
   record.places.expire(kFriday + 30min, kFriday + 2h);
@@ -81,7 +83,8 @@ TEST_F(PlaceRules, ATabThatReconnectedByItselfAndIsClosedYieldsToAScreenThatPlay
   Player box(kTv, kFriday + 1min);
   store(box.reaches(5000, kFriday + 2min));
   Player tab(kPhone, kFriday + 3min);
-  tab.unattended = tab.closing = tab.viewer_left = true;
+  tab.attendance = Attendance::kUnattended;
+  tab.parting = Parting::kViewerLeft;
   Save closed = tab.reaches(700, kFriday + 4min);
   closed.grant = {tab.session, kFriday, kFriday + 12h, tab.began, SessionEnd::kQuit};
   store(closed);
@@ -114,7 +117,8 @@ TEST_F(PlaceRules, TheLastSecondsOfASessionDoNotUndoTheNextOnItsScreen) {
   Player old(kTv, kFriday);
   store(Player(kTv, kFriday + 60s).reaches(5000, kFriday + 61s));
   EXPECT_EQ(store(old.reaches(350, kFriday + 66s)), SaveOutcome::kSuperseded);
-  old.unattended = old.closing = true;
+  old.attendance = Attendance::kUnattended;
+  old.parting = Parting::kClosed;
   EXPECT_EQ(store(old.reaches(370, kFriday + 1h)), SaveOutcome::kSuperseded);
   EXPECT_EQ(opens_at(kTv), 5000);
   EXPECT_EQ(opens_at(kPhone), 5000);
@@ -161,17 +165,20 @@ class Evening {
 
   void act() {
     Player& player = players_[random_.next() % players_.size()];
-    if (player.closing || random_.chance(0.05)) player = Player(player.screen, now_);
+    if (player.parting != Parting::kNone || random_.chance(0.05)) {
+      player = Player(player.screen, now_);
+    }
     if (random_.chance(0.15)) player.evidence = evidence_numbered(random_.next() % 3);
-    if (random_.chance(0.15)) player.unattended = true;
+    if (random_.chance(0.15)) player.attendance = Attendance::kUnattended;
     if (random_.chance(0.2)) {
-      player.unattended = false;
+      player.attendance = Attendance::kAttended;
       player.touched = now_;
     }
     player.finished = random_.chance(0.05);
-    player.closing = random_.chance(0.3);
-    player.viewer_left = player.closing && sent_.size() % 3 != 0;
-    player.unattended |= player.closing && sent_.size() % 2 != 0;
+    if (random_.chance(0.3)) {
+      player.parting = sent_.size() % 3 != 0 ? Parting::kViewerLeft : Parting::kClosed;
+      if (sent_.size() % 2 != 0) player.attendance = Attendance::kUnattended;
+    }
     sent_.push_back(player.reaches(std::ssize(sent_) + 1, now_));
   }
 
@@ -194,9 +201,9 @@ class Evening {
   FrameIndex expected(int screen) const {
     const auto is_fact = [](const Save& save) { return save.evidence != Evidence::kFetched; };
     const Arrived* chosen = last([&](const Save& save) { return save.screen == screen; });
-    if (chosen == nullptr || chosen->save.closing || now_ >= chosen->at + 12h) {
+    if (chosen == nullptr || chosen->save.parting != Parting::kNone || now_ >= chosen->at + 12h) {
       chosen = last([&](const Save& save) {
-        return save.screen == screen || (is_fact(save) && !save.unattended);
+        return save.screen == screen || (is_fact(save) && save.attendance == Attendance::kAttended);
       });
       const auto last_fact = [&](int of) {
         return last([&](const Save& save) { return save.screen == of && is_fact(save); });
@@ -204,11 +211,14 @@ class Evening {
       Date last_act = chosen == nullptr ? Date::max() : chosen->save.date;
       if (chosen != nullptr && is_fact(chosen->save)) {
         const Arrived* latest = last_fact(chosen->save.screen);
-        if (latest->save.viewer_left) chosen = latest;
+        if (latest->save.parting == Parting::kViewerLeft) chosen = latest;
       }
       for (const Player& player : players_) {
         const Arrived* left = last_fact(player.screen);
-        if (left == nullptr || !left->save.viewer_left || left->save.began <= last_act) continue;
+        if (left == nullptr || left->save.parting != Parting::kViewerLeft ||
+            left->save.began <= last_act) {
+          continue;
+        }
         last_act = left->save.began;
         chosen = left;
       }
@@ -241,10 +251,10 @@ TEST_P(PlaceModel, FailsWhenARuleIsBroken) {
   EXPECT_FALSE(passes([](Save& save) { save.evidence = Evidence::kShown; }));
   EXPECT_FALSE(passes([](Save& save) { save.frame = save.finished ? 0 : save.frame; }));
   EXPECT_FALSE(passes([](Save& save) { save.screen = 0; }));
-  EXPECT_FALSE(passes([](Save& save) { save.unattended = false; }));
-  EXPECT_FALSE(passes([](Save& save) { save.closing = true; }));
-  EXPECT_FALSE(passes([](Save& save) { save.closing = false; }));
-  EXPECT_FALSE(passes([](Save& save) { save.viewer_left = false; }));
+  EXPECT_FALSE(passes([](Save& save) { save.attendance = Attendance::kAttended; }));
+  EXPECT_FALSE(passes([](Save& save) { save.parting = std::max(save.parting, Parting::kClosed); }));
+  EXPECT_FALSE(passes([](Save& save) { save.parting = Parting::kNone; }));
+  EXPECT_FALSE(passes([](Save& save) { save.parting = std::min(save.parting, Parting::kClosed); }));
 }
 
 // Here sessions overlap on one screen too.
@@ -258,7 +268,7 @@ TEST_P(PlaceModel, TheOrderAndNumberOfArrivalsChangeNothing) {
     if (step % 10 == 0) players.emplace_back(random.next() % 2, now);
     Player& player = players[random.next() % players.size()];
     if (random.chance(0.2)) player.touched = now;
-    player.unattended = random.chance(0.3);
+    player.attendance = random.chance(0.3) ? Attendance::kUnattended : Attendance::kAttended;
     player.evidence = evidence_numbered(random.next() % 3);
     saves.insert(saves.end(), 2, player.reaches(step, now));
   }

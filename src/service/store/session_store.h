@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/core/attendance.h"
 #include "base/core/ids.h"
 #include "base/core/time.h"
 #include "service/store/places.h"
@@ -50,14 +51,12 @@ struct Save {
   Kind kind = Kind::kPosition;
   FrameIndex frame = 0;
   Date date{};  // when the picture reached the frame, or the bookmark was edited
-  bool closing = false;
+  Parting parting = Parting::kNone;
   std::uint8_t screen = 0;
   // These are as in Place and SavedPlace.
   bool finished = false;
   Evidence evidence = Evidence::kShown;
-  bool unattended = false;
-  bool key_came_late = false;  // so an unattended place was asked for, as of `touched`
-  bool viewer_left = false;    // with `closing`
+  Attendance attendance = Attendance::kAttended;
   Date touched{};
   std::optional<StoredGrant> grant;  // if the session was admitted
   bool is_relayed = false;  // the session plays through another node, which has been asked too

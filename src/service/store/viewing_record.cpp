@@ -61,18 +61,17 @@ SaveOutcome edit_bookmark(ViewingRecord& record, const Save& save, Date now) {
 
 // When the viewer last asked for the play that led to an unattended place, if that is to count.
 Date asked_for_at(const Save& save) {
-  if (!save.unattended) return {};
-  if (save.key_came_late) return save.touched;
-  return save.closing && save.viewer_left && save.grant ? save.grant->opened : Date{};
+  if (save.attendance == Attendance::kAttended) return {};
+  if (save.attendance == Attendance::kAskedEarlier) return save.touched;
+  return save.parting == Parting::kViewerLeft && save.grant ? save.grant->opened : Date{};
 }
 
 SaveOutcome save_place(Places& places, const Save& save, Date now) {
   places.redate_those_after(now + kFuture, save.date - 1ms);
-  const Parting close = save.viewer_left ? Parting::kViewerLeft : Parting::kClosed;
   places.merge({.place = {save.frame, save.finished, save.evidence},
                 .screen = save.screen,
-                .unattended = save.unattended,
-                .parting = save.closing ? close : Parting::kNone,
+                .unattended = save.attendance != Attendance::kAttended,
+                .parting = save.parting,
                 .session = save.session,
                 .began = save.began,
                 .sequence = save.sequence,
@@ -124,6 +123,22 @@ Date ViewingRecord::last_used() const {
   for (const auto& [screen, grant] : grants) used = std::max(used, grant.session_began);
   for (const auto& [bookmark, edit] : edits) used = std::max(used, edit.date);
   return used;
+}
+
+bool has_gone_on(std::uint8_t screen, TitleId film, Date session_began,
+                 const std::vector<Position>& positions) {
+  Date here{};
+  Date elsewhere{};
+  for (const auto& [title, places] : positions) {
+    const SavedPlace* place = places.own(screen);
+    if (place == nullptr) continue;
+    if (title == film) {
+      here = place->reached;
+    } else if (place->began > session_began) {
+      elsewhere = std::max(elsewhere, place->reached);
+    }
+  }
+  return elsewhere > here;
 }
 
 }  // namespace kvod::store

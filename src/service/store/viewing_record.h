@@ -40,4 +40,9 @@ struct ViewingRecord {
   bool operator==(const ViewingRecord&) const = default;
 };
 
+// Whether the screen opened another film after that session began, and showed it after it last
+// showed this film. That ends the session's grant, though a box that was dead has not said so.
+bool has_gone_on(std::uint8_t screen, TitleId film, Date session_began,
+                 const std::vector<Position>& positions);
+
 }  // namespace kvod::store

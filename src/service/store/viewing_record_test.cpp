@@ -25,10 +25,15 @@ struct Session {
   std::uint64_t saves = 0;
 
   Save does(Kind kind, FrameIndex frame, Date date) {
-    return {{},     number, began, ++saves,
-            kind,   frame,  date,  false,
-            screen, false,  {},    false,
-            false,  false,  began, StoredGrant{number, began, began + 12h, began}};
+    return {.session = number,
+            .began = began,
+            .sequence = ++saves,
+            .kind = kind,
+            .frame = frame,
+            .date = date,
+            .screen = screen,
+            .touched = began,
+            .grant = StoredGrant{number, began, began + 12h, began}};
   }
 };
 
@@ -107,7 +112,7 @@ TEST(ViewingRecord, TheCloseOfADisplacedSessionDoesNotHideTheRebootOfItsSuccesso
   const auto after_a_reboot = [](Date closed) {
     ViewingRecord record;
     Save last = Session{1}.does(Kind::kPosition, 100, closed);
-    last.closing = true;
+    last.parting = Parting::kClosed;
     last.touched = closed;
     last.grant.value().end = SessionEnd::kDisplaced;
     const Date now = kEvening + 1min;

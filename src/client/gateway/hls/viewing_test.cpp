@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "client/gateway/hls/test_viewing.h"
 #include "client/playout/filler.h"
 
@@ -71,6 +73,28 @@ TEST_F(HlsViewing, SegmentsFromAPlannedEndOnWaitUntilItIsMovedOrRecorded) {
   EXPECT_EQ(answers[0].outcome, Outcome::kNotFound);
   EXPECT_EQ(answers[1].film.size(), 2);
   EXPECT_EQ(answers[2].outcome, Outcome::kOk);
+}
+
+// An open bug: Shaka Player repeats a request that gets 404, and so never comes to the end.
+TEST_F(HlsViewing, ExpectedToFailASegmentThatTheManifestOfferedBeyondAPlannedEndIsNoError) {
+  const auto end_is = [&](bool planned) {
+    const Extent extent{.end = 3005, .live_since = Date(), .is_planned = planned};
+    box_says({.kind = Kind::kResized, .live = {{3050, now, extent}}});
+  };
+  stored = 2980;
+  get({});
+  end_is(true);
+  const std::string manifest = get({Resource::Kind::kManifest}).value().text;
+  ASSERT_THAT(manifest, HasSubstr("dynamic"));
+  const bool is_offered = manifest.find("mediaPresentationDuration") == std::string::npos;
+  std::optional<Outcome> outcome;
+  const auto reply =
+      std::make_shared<Request::Reply>([&](const Answer& given) { outcome = given.outcome; });
+  viewing.ask(now, {.resource = {Resource::Kind::kSegment, 0, 301}, .reply = reply});
+  end_is(false);
+  run(5s);
+  ASSERT_TRUE(outcome);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_offered && outcome == Outcome::kNotFound), "is_offered");
 }
 
 TEST_F(HlsViewing, AFilmThatNoServerCanMendEndsTheViewingWithAReason) {

@@ -180,8 +180,9 @@ class Connection final : public Outbox, public Session::Player {
     const auto granted = auth::Grant::read(grant);
     const bool is_loaded = services_.library.is_loaded();
     auto title = granted ? services_.library.find(granted->title) : std::nullopt;
-    // If the token no longer opens that title, the URL means whatever has its name now.
-    if (is_loaded && !(title && access::opens(token->claim, *title))) grant.clear();
+    if (is_loaded && !(title && still_means(*title, url->path.substr(1), key, token->claim))) {
+      grant.clear();
+    }
     if (grant.empty()) token = services_.check_token(text);
     if (!token) return refuse(kForbidden, services_.fault_of_token(text));
     if (!is_loaded) return refuse(kUnavailable, Library::kNotLoaded);
@@ -190,15 +191,20 @@ class Connection final : public Outbox, public Session::Player {
     if (!title) title = services_.library.find_retired(url->path.substr(1));
     if (!title) return refuse(kNotFound, "no such title");
     if (title->protection) return refuse(kForbidden, Protection::kOnlyEncrypted);
+    std::string name = grant.empty() ? title->name : url->path.substr(1);
+    const auto listed = services_.library.find(name);
+    const bool name_means_another = listed && !listed->shares_edition_with(title->id);
+    auto replacement = replacement_of(*title, name, text);
+    // Only the PLAY tells which of the two masters is meant.
+    const std::size_t tracks =
+        std::max(title->audio_tracks.size(), replacement ? replacement->audio_tracks.size() : 0);
     std::size_t track = 0;
-    if (url->query.contains("audio") && (!absl::SimpleAtoi(url->parameter("audio"), &track) ||
-                                         track >= title->audio_tracks.size())) {
-      return refuse(kNotFound, "no such audio track");
+    if (url->query.contains("audio") &&
+        (!absl::SimpleAtoi(url->parameter("audio"), &track) || track >= tracks)) {
+      return refuse(kNotFound, Session::kNoSuchTrack);
     }
     const auto cue = Cue::of(*url);
     if (!cue) return refuse(kBadRequest, Cue::kUsage);
-    std::string name = grant.empty() ? title->name : url->path.substr(1);
-    auto replacement = replacement_of(*title, name, text);
     return Session::Order{.token = *token,
                           .title = std::move(*title),
                           .audio_track = track,
@@ -206,8 +212,17 @@ class Connection final : public Outbox, public Session::Player {
                           .cue = *cue,
                           .user_agent = request.header("user-agent").value_or(""),
                           .key = std::move(key),
-                          .film = {std::move(name), std::move(grant)},
+                          .film = {std::move(name), std::move(grant), name_means_another},
                           .replacement = std::move(replacement)};
+  }
+
+  // A URL means whatever has its name now, if its token no longer opens the title of its grant, or
+  // if that was seen to its end and another film has taken the name.
+  bool still_means(const Title& granted, const std::string& name, const std::string& key,
+                   const auth::Claim& claim) const {
+    const auto listed = services_.library.find(name);
+    const bool name_is_taken = listed && listed->film_key() != granted.film_key();
+    return access::opens(claim, granted) && !(name_is_taken && services_.passes.is_at_the_end(key));
   }
 
   // The master that has replaced this one, if a newcomer could open it here by that name.

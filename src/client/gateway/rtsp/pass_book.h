@@ -22,8 +22,13 @@ class PassBook {
                    auth::WallTime now) const;
   void keep(const std::string& key, const std::string& grant, auth::WallTime now);
   void drop(const std::string& key, const std::string& grant);
+  // The viewing has reached its film's end. That holds until its grant is next kept.
+  void note_end(const std::string& key, const std::string& grant);
+  bool is_at_the_end(const std::string& key) const;
 
  private:
+  store::Entries::const_iterator entry_of(const std::string& key) const;
+
   mutable std::mutex mutex_;
   store::DirectoryFile file_;
   store::Entries entries_;

@@ -68,8 +68,13 @@ void Session::play(Range range, int scale) {
   const bool is_first = !session_.has_been_admitted();
   const bool is_unasked = is_first && range.from == 0 && !order_.cue.is_given;
   // A player that names a time is going on in the master that it had. Any other begins anew.
-  if (is_first && range.from.value_or(0) == 0 && order_.replacement) {
-    order_.title = *order_.replacement;
+  const bool takes_new_master = is_first && range.from.value_or(0) == 0 && order_.replacement;
+  const Title& master = takes_new_master ? *order_.replacement : order_.title;
+  if (order_.audio_track > 0 && order_.audio_track >= master.audio_tracks.size()) {
+    return player_.answer(Response::refusal(kNotFound, kNoSuchTrack));
+  }
+  if (takes_new_master) {
+    order_.title = master;
     session_.forget_grant();
   }
   if (is_first && range.from.value_or(0) == 0 && order_.cue.is_given) range.from = order_.cue.time;
@@ -80,7 +85,7 @@ void Session::play(Range range, int scale) {
   const bool same_course = session_.is_open() && !range.from && scale == scale_;
   if (same_course && !paused_) return confirm(shown_);
 
-  wanted_ = Wanted{.scale = scale, .afresh = !same_course};
+  wanted_ = Wanted{.scale = scale, .afresh = !same_course, .names_a_time = range.from.has_value()};
   // The store has 0 for a film that has ended.
   if (!is_first && !session_.is_open() && scale < 0) wanted_->frame = key_frame_before(shown_);
   // Players expect the key frame before, and skip to the exact time themselves.
@@ -225,6 +230,7 @@ void Session::restart_film(FrameIndex frame) {
   kept_.clear();
   flowing_ = true;
   shown_ = frame;
+  resumed_at_ = wanted_->names_a_time ? 0 : frame;
 }
 
 Seconds Session::rtp_clock() const { return playout_ ? playout_->clock() + rtp_ahead_ : 0; }
@@ -305,9 +311,14 @@ void Session::reach_end() {
       timeline.length() - timeline.time_of(scale_ > 1 ? shown_ : receipts_.reached().value_or(0));
   const bool ends_in_a_gap =
       scale_ == 1 && timeline.length() - timeline.time_of(shown_) > PlayerSession::kLastMoments;
-  if (missed <= kLatestReceipt && !ends_in_a_gap) {
+  // A resume at the very end is over before any receipt can come. A time that a player names there
+  // may be of a longer film, which had this one's name.
+  const bool had_nothing_left =
+      timeline.length() - timeline.time_of(resumed_at_) <= PlayerSession::kLastMoments;
+  if ((missed <= kLatestReceipt || had_nothing_left) && !ends_in_a_gap) {
     name_place(timeline.extent.last(), true, io::Loop::now());
   }
+  services_.passes.note_end(order_.key, session_.grant());
   session_.suspend();
 }
 

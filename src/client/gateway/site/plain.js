@@ -17,6 +17,7 @@ export class PlainPlayer {
     this.stoppedAt = 0;
     this.video = byId('plain');
     this.url = `/hls/${encodeURIComponent(title.name)}/${this.entrance}?token=${encodeURIComponent(token)}`;
+    this.url += `&film=${title.film}`; // the name may have changed since this tab was told it
     if (!this.canPlay()) {
       showProblem('This browser can play films only from an https:// address.');
       return;

@@ -260,7 +260,8 @@ export class Viewing {
     // A viewing that is over has no pass, so a reload cannot begin a retired film again.
     if (pass || event === 'closed') remember({ pass });
     if (event === 'admitted' && notice.title && notice.title.id !== this.title.id) {
-      const later = notice.title.place_shift - (this.title.place_shift ?? 0);
+      const isFromStart = this.target === 0 && this.frame === null; // which is no place in the old master
+      const later = isFromStart ? 0 : notice.title.place_shift - (this.title.place_shift ?? 0);
       const keepsPlace = this.target !== null && notice.title.film === this.title.film;
       this.view.showNewMaster(notice.title, keepsPlace ? Math.max(0, this.target + later) : null);
     } else if (event === 'admitted') {
@@ -284,7 +285,7 @@ export class Viewing {
       this.enter('paused', 'No service');
     } else if (event === 'refused' && notice.may_pass && this.failures) {
       this.reconnect();
-    } else if (event === 'refused' && !notice.may_pass && this.passIsOld) {
+    } else if (event === 'refused' && !notice.may_pass && (this.passIsOld || (this.pass && this.pressed))) {
       // That viewing is over, but the name may be a new master's.
       this.pass = this.passIsOld = false;
       this.open(this.target, this.next);

@@ -51,7 +51,15 @@ struct Lister final : settop::Screen {
   bool answered = false;
 };
 
+std::string film_of(const Title& title) { return fmt::format("{:016x}", raw(title.viewings_id())); }
+
 }  // namespace
+
+std::optional<std::string> name_of_film(const std::string& film, const Library& library) {
+  const auto is_it = [&](const Title& title) { return film_of(title) == film; };
+  const std::vector<Title> found = library.search("", 0, 1, is_it).page;
+  return found.empty() ? std::nullopt : std::optional(found.front().name);
+}
 
 nlohmann::json describe(const Title& title) {
   auto described = nlohmann::json::array();
@@ -71,7 +79,7 @@ nlohmann::json describe(const Title& title) {
   const About& about = title.about;
   return {{"name", title.name},
           {"id", fmt::format("{:016x}", raw(title.edition_id()))},
-          {"film", fmt::format("{:016x}", raw(title.viewings_id()))},
+          {"film", film_of(title)},
           {"frames", title.timeline.extent.end},
           {"place_shift", title.place_shift},
           {"length_s", title.timeline.length()},

@@ -9,6 +9,8 @@
 namespace kvod::gateway::web {
 
 nlohmann::json describe(const Title& title);
+// The present name of what was described as this `film`, if it is on view.
+std::optional<std::string> name_of_film(const std::string& film, const Library& library);
 
 // One page of the titles that match the URL's words. With a token, only those that it
 // could play now; with the admin password, all.

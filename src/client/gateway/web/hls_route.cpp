@@ -12,6 +12,7 @@
 #include "client/gateway/hls/cmaf.h"
 #include "client/gateway/hls/refusals.h"
 #include "client/gateway/hls/sessions.h"
+#include "client/gateway/web/catalog.h"
 #include "client/settop/remote.h"
 #include "protocol/auth/grant.h"
 
@@ -159,6 +160,12 @@ asio::awaitable<hls::Answer> await_answer(const hls::Sessions::Order& order,
   co_return first;
 }
 
+// The page names its film too. Once that is off view, its name means whatever has it now.
+std::string name_meant(const Url& url, const std::string& name, const Library& library) {
+  if (!url.query.contains("film")) return name;
+  return name_of_film(url.parameter("film"), library).value_or(name);
+}
+
 }  // namespace
 
 asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Channel& channel,
@@ -185,6 +192,7 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
     order = {*pass};
   } else if (const auto token = services.check_token(url.parameter("token"))) {
     order.pass.token = *token;
+    order.title = name_meant(url, order.title, services.library);
   } else {
     co_return Response::say(HttpStatus::forbidden, services.fault_of_token(url.parameter("token")));
   }

@@ -61,7 +61,7 @@ void Cutter::add(Backlog packets, const Order& order) {
 
 std::optional<Format> Cutter::survey(Date from, double stream_kbps) {
   std::optional<Format> format = find_format(pictures_, unrouted_, from, stream_kbps);
-  while (!unrouted_.empty() && unrouted_.packets().front().arrival < from - SoundReel::kMostSkew) {
+  while (!unrouted_.empty() && unrouted_.packets().front().arrival < from - SoundReel::kMostApart) {
     unrouted_.pop();
   }
   return format;
@@ -101,11 +101,9 @@ std::optional<std::string> Cutter::unrecorded_sound() const {
 void Cutter::wind_to(const Order& order, BlockIndex block, const Cursor& from) {
   route_sound(order.format());
   const Timeline timeline = timeline_of(order);
-  const auto last_pts = static_cast<Ticks>(from.last_pts());
-  pictures_.drop_through(last_pts);
-  pictures_.drop_stale(last_pts, heard_until(timeline, block, from));
+  pictures_.drop_through(mark_of(timeline, from));
   const Date on_air = air_date(timeline, timeline.first_frame(block));
-  if (unrecorded_ && unrecorded_->last_heard < on_air - SoundReel::kMostSkew) unrecorded_.reset();
+  if (unrecorded_ && unrecorded_->last_heard < on_air - SoundReel::kMostApart) unrecorded_.reset();
   const std::deque<Picture>& next = pictures_.first(1);
   const Date begins = next.empty() ? on_air : std::min(on_air, next.front().stamp.arrival);
   for (SoundReel& sound : sounds_) {

@@ -21,6 +21,7 @@ class Cutter {
 
   void add(FeedPacket packet, const Order& order);
   void add(Backlog packets, const Order& order);
+  bool is_nearly_full() const { return pictures_.is_nearly_full(); }
 
   // The format of a recording that begins at about `from`, once enough of the feed has come to
   // tell. What came well before that is dropped.
@@ -34,6 +35,8 @@ class Cutter {
   // Of the latest plan. What the feed cannot give is a still picture or the slate, and silence.
   Block cut(const Order& order, BlockIndex block, const Layout& layout);
 
+  // Whether any are left, those of the latest plan among them.
+  bool has_pictures() { return !pictures_.first(1).empty(); }
   // When the first picture of the latest plan came, if it has any.
   std::optional<Date> arrival_of(const Layout& layout);
   // Names a stream of sound that came with the latest plan's block, and that no track has room for.

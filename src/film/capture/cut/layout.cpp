@@ -46,6 +46,18 @@ Date heard_until(const Timeline& timeline, BlockIndex block, const Cursor& from)
          std::chrono::milliseconds(from.lead_ms());
 }
 
+Mark mark_of(const Timeline& timeline, const Cursor& cursor) {
+  constexpr Seconds kLongestUntoldLead = 60;
+  const auto pts = static_cast<Ticks>(cursor.last_pts());
+  const auto offset = static_cast<Ticks>(cursor.offset());
+  // A picture is within a frame of its place, and a title is shorter than a lap of the clock.
+  const Seconds frame = timeline.time_of(1);
+  const Seconds shown = seconds_of(wrap(pts - offset + to_ticks(frame))) - frame;
+  const Date due = after(air_date(timeline, 0), shown - cursor.lead_ms() / 1e3);
+  return {pts, offset, after(due, cursor.has_lag_ms() ? -frame : -kLongestUntoldLead),
+          after(due, cursor.lag_ms() / 1e3 + frame)};
+}
+
 Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
                std::span<const Stamp> pictures, bool keeps_groups) {
   Layout layout{.cursor = from};
@@ -97,8 +109,10 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
       cursor.clear_to_stretch();
     }
     cursor.set_lead_ms(std::lround(std::max(-arrived, 0.0) * 1e3));
+    cursor.set_lag_ms(std::lround(std::max(arrived, 0.0) * 1e3));
     is_late |= arrived > kLate;
     frame.picture = next++;
+    frame.clock_since = picture.reception.run_since;
     cursor.set_blank(false);
     cursor.set_last_pts(picture.pts);
   }

@@ -17,13 +17,24 @@ struct Stamp {
   bool damaged = false;
   bool provisional =
       false;  // it was forced out by a break, and is decoded again if the feed goes on
+  Reception reception;
+};
+
+// What a cursor says of the last picture that has been recorded.
+struct Mark {
+  Ticks pts = 0;
+  Ticks offset = 0;  // of the clock by which it was recorded
+  // It was sent between these dates. They differ if its writer may have been held up.
+  Date earliest;
+  Date latest;
 };
 
 // Which picture of the feed each frame of one block shows.
 struct Layout {
   struct Frame {
     std::optional<std::size_t> picture;
-    std::optional<Ticks> offset;  // of the feed's clock, where its sound is to be found
+    std::optional<Ticks> offset;     // of the feed's clock, where its sound is to be found
+    Date clock_since = Date::max();  // when that clock last jumped before the picture
   };
 
   std::vector<Frame> frames;
@@ -47,5 +58,6 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
 Date air_date(const Timeline& timeline, FrameIndex frame);
 // About when the last of the feed came that belongs to the blocks before this one.
 Date heard_until(const Timeline& timeline, BlockIndex block, const Cursor& from);
+Mark mark_of(const Timeline& timeline, const Cursor& cursor);
 
 }  // namespace kvod::capture

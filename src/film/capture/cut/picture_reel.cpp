@@ -7,9 +7,10 @@ namespace {
 
 constexpr std::int64_t kMostUnshown = 64;  // H.264 holds back 16 pictures, of two fields each
 constexpr std::size_t kLongestGroup = 600;
-constexpr Seconds kSameClock = 60;  // times that are further apart may have a jump between them
 
-bool is_key(const FeedPacket& packet) { return (packet.coded->flags & AV_PKT_FLAG_KEY) != 0; }
+Stamp stamp_of(const FeedPacket& packet) {
+  return {.pts = packet.coded->pts, .arrival = packet.arrival, .reception = packet.reception};
+}
 
 bool is_repeated_by(const AVPacket& part, const AVPacket& whole) {
   const int common = std::min(part.size, whole.size);
@@ -27,6 +28,11 @@ bool is_cut_off_from(const FeedPacket& last, const FeedPacket& next) {
 
 }  // namespace
 
+void PictureReel::add(FeedPacket packet) {
+  if (packet.coded) packet.reception = runs_.receive(packet);
+  waiting_.push(std::move(packet));
+}
+
 const std::deque<Picture>& PictureReel::first(std::size_t count) {
   while ((decoded_.size() < count || (!decoded_.empty() && decoded_.back().stamp.provisional)) &&
          decode_one()) {
@@ -41,36 +47,52 @@ void PictureReel::drop_while(const std::function<bool(const Picture&)>& is_past)
   }
 }
 
-void PictureReel::drop_through(Ticks pts) {
-  if (std::exchange(dropped_through_, pts) == pts) return;
-  const auto is_it = [pts](const FeedPacket& packet) {
-    return packet.coded && packet.coded->pts == pts;
+void PictureReel::drop_through(const Mark& mark) {
+  const std::optional<Stamp> found =
+      runs_.find(mark, stamps_until(after(mark.latest, ClockRuns::kMostSkew)));
+  if (!found) {
+    return drop_while([&](const Picture& one) { return one.stamp.arrival < mark.earliest; });
+  }
+  const std::int64_t run = found->reception.run;
+  const auto is_it = [&](const Stamp& one) {
+    return one.pts == mark.pts && one.reception.run == run && one.arrival == found->arrival;
   };
-  const auto is_to_come = [&] {
-    return std::ranges::any_of(decoded_,
-                               [&](const Picture& one) { return one.stamp.pts == pts; }) ||
-           is_in_decoder(pts) || std::ranges::any_of(waiting_.packets(), is_it);
-  };
-  // The clock may have jumped on the way there. But the other recorder may also have had a picture
-  // that this one has lost, and then only the clock can tell.
-  bool passed = false;
+  const auto has_it = [&](const FeedPacket& one) { return one.coded && is_it(stamp_of(one)); };
   drop_while([&](const Picture& picture) {
-    const Ticks before = ticks_between(picture.stamp.pts, pts);
-    const bool is_near = std::abs(seconds_of(before)) < kSameClock;
-    const bool waits = is_in_decoder(pts);
-    const bool undecodable = is_near && before < 0 && waits;
-    return !std::exchange(passed, passed || before == 0) &&
-           ((is_near && before >= 0) || (!undecodable && is_to_come()));
+    if (last_dropped_ && is_it(*last_dropped_)) return false;
+    const Stamp& own = picture.stamp;
+    const bool is_of_the_run = own.reception.run == run;
+    if (is_of_the_run ? ticks_between(own.pts, mark.pts) >= 0 : own.reception.run < run) {
+      return true;
+    }
+    // A slight jump or a wild timestamp may lie on the way there. But one that the decoder has
+    // passed over is not worth waiting for.
+    const auto sent = std::ranges::find_if(
+        sent_, [&](const Sent& one) { return is_in_decoder(one) && has_it(one.packet); });
+    if (sent != sent_.end()) {
+      return !is_of_the_run && (own.since_key > 0 || picture.number < sent->number);
+    }
+    return std::ranges::any_of(decoded_, is_it, &Picture::stamp) ||
+           std::ranges::any_of(waiting_.packets(), has_it);
   });
 }
 
-void PictureReel::drop_stale(Ticks pts, Date arrival) {
-  constexpr Seconds kLongestWait = 3;  // of a picture for its frame, after a jump of the clock
-  drop_while([&](const Picture& picture) {
-    const Seconds later = seconds_of(ticks_between(pts, picture.stamp.pts));
-    const bool follows = later > 0 && later < kSameClock;
-    return !follows && after(picture.stamp.arrival, kLongestWait) < arrival;
-  });
+// Of the last picture that was dropped, and of each later one that may have been sent by then.
+std::vector<Stamp> PictureReel::stamps_until(Date date) const {
+  std::vector<Stamp> stamps;
+  const auto add = [&](const FeedPacket& packet) {
+    if (packet.coded && packet.coded->pts != AV_NOPTS_VALUE) stamps.push_back(stamp_of(packet));
+  };
+  if (last_dropped_) stamps.push_back(*last_dropped_);
+  for (const Picture& picture : decoded_) stamps.push_back(picture.stamp);
+  for (const Sent& sent : sent_) {
+    if (is_in_decoder(sent)) add(sent.packet);
+  }
+  for (const FeedPacket& packet : waiting_.packets()) {
+    if (packet.coded && packet.arrival > after(date, packet.reception.most_delay)) break;
+    add(packet);
+  }
+  return stamps;
 }
 
 std::vector<FeedPacket> PictureReel::coded() const {
@@ -83,11 +105,8 @@ std::vector<FeedPacket> PictureReel::coded() const {
   return packets;
 }
 
-bool PictureReel::is_in_decoder(Ticks pts) const {
-  return decoder_ && std::ranges::any_of(sent_, [&](const Sent& sent) {
-           return !sent.shown && sent.number >= packets_ - kMostUnshown &&
-                  sent.packet.coded->pts == pts;
-         });
+bool PictureReel::is_in_decoder(const Sent& sent) const {
+  return decoder_ && !sent.shown && sent.number >= packets_ - kMostUnshown;
 }
 
 PictureReel::Sent* PictureReel::find_sent(std::int64_t number) {
@@ -128,7 +147,7 @@ void PictureReel::resume_with(const FeedPacket& packet) {
   // A decoder would make the pictures up to the next key frame out of those before the dropout.
   if (!sent_.empty() && is_cut_off_from(sent_.back().packet, packet)) sent_.clear();
   const auto repeated = find_part_of(packet);
-  const bool goes_on = !sent_.empty() && packet.loss == Loss::kNone && !is_key(packet);
+  const bool goes_on = !sent_.empty() && packet.loss == Loss::kNone && !packet.is_key();
   if (repeated != sent_.end() || goes_on) take_back_provisional();
   if (repeated != sent_.end()) packets_ = repeated->number;
   sent_.erase(repeated, sent_.end());
@@ -156,8 +175,8 @@ void PictureReel::take_back_provisional() {
 void PictureReel::remember(FeedPacket packet) {
   const bool follows_damage =
       packet.loss == Loss::kBefore || (!sent_.empty() && sent_.back().damaged);
-  const bool damaged = packet.loss == Loss::kWithin || (follows_damage && !is_key(packet));
-  if (is_key(packet)) {
+  const bool damaged = packet.loss == Loss::kWithin || (follows_damage && !packet.is_key());
+  if (packet.is_key()) {
     const std::int64_t key_before = std::exchange(last_key_, packets_);
     std::erase_if(sent_, [&](const Sent& sent) {
       const bool is_done = sent.shown || sent.number < packets_ - kMostUnshown;
@@ -181,12 +200,13 @@ void PictureReel::receive(bool provisional) {
     Sent* sent = find_sent(ingest::position_of(*frame));
     if (sent == nullptr || std::exchange(sent->shown, true)) continue;
     declared_rate_ = decoder_->codec().framerate;
-    since_key_ = is_key(sent->packet) ? 0 : since_key_ + 1;
+    since_key_ = sent->packet.is_key() ? 0 : since_key_ + 1;
     damaged_ = (damaged_ && since_key_ > 0) || frame->decode_error_flags != 0 || sent->damaged;
     const Stamp stamp{.arrival = sent->packet.arrival,
                       .since_key = since_key_,
                       .damaged = damaged_,
-                      .provisional = provisional};
+                      .provisional = provisional,
+                      .reception = sent->packet.reception};
     timer_.pass(
         {stamp, std::move(frame), sent->packet.coded, sent->number, codec_, sent->packet.lineup},
         decoded_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "film/capture/cut/clock_runs.h"
 #include "film/capture/cut/picture_timer.h"
 #include "film/capture/feed/backlog.h"
 #include "film/ingest/read/decoder.h"
@@ -10,16 +11,14 @@ namespace kvod::capture {
 // backlog takes no more memory than the feed did.
 class PictureReel {
  public:
-  void add(FeedPacket packet) { waiting_.push(std::move(packet)); }
+  void add(FeedPacket packet);
+  bool is_nearly_full() const { return waiting_.is_nearly_full(); }
 
   // At least so many, if they have come. In the order of showing.
   const std::deque<Picture>& first(std::size_t count);
   void drop_while(const std::function<bool(const Picture&)>& is_past);
-  // The picture with this time has been recorded, and so have all before it.
-  void drop_through(Ticks pts);
-  // This recorder may have missed that picture, and so much before it that the clock cannot tell
-  // which of its own are past. Those that came well before it are.
-  void drop_stale(Ticks pts, Date arrival);
+  // That picture has been recorded, and so have all before it. This recorder may never have had it.
+  void drop_through(const Mark& mark);
 
   // Those that are not decoded yet, and those of the present group of pictures that are.
   std::vector<FeedPacket> coded() const;
@@ -42,9 +41,11 @@ class PictureReel {
   void send(const Sent& sent);
   void receive(bool provisional);
   Sent* find_sent(std::int64_t number);
-  bool is_in_decoder(Ticks pts) const;
+  bool is_in_decoder(const Sent& sent) const;
+  std::vector<Stamp> stamps_until(Date date) const;
   void flush();
 
+  ClockRuns runs_;
   Backlog waiting_;
   PictureTimer timer_;
   std::deque<Picture> decoded_;
@@ -57,7 +58,6 @@ class PictureReel {
   std::int64_t packets_ = 0;
   std::int64_t since_key_ = 0;
   bool damaged_ = false;  // until the next key frame
-  std::optional<Ticks> dropped_through_;
 };
 
 }  // namespace kvod::capture

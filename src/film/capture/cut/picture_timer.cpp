@@ -6,6 +6,7 @@ namespace {
 constexpr std::size_t kMostHeld = 128;  // two timestamps at the highest rate, with some to spare
 // A loss or a jump of the clock spoils one pace, so the median of a few is taken.
 constexpr std::size_t kPaces = 5;
+constexpr Seconds kLongestRest = 1;  // between pictures
 
 int fields_of(const Picture& picture) { return 2 + std::max(picture.frame->repeat_pict, 0); }
 
@@ -14,6 +15,13 @@ int fields_of(const Picture& picture) { return 2 + std::max(picture.frame->repea
 void PictureTimer::pass(Picture picture, std::deque<Picture>& timed) {
   const Ticks stamp = picture.coded->pts;
   const bool is_stamped = stamp != AV_NOPTS_VALUE;
+  // No pace is measured across a break or a jump, and no picture is timed back across a jump.
+  const Stamp last = std::exchange(last_, picture.stamp);
+  const bool jumps = last.reception.run != last_.reception.run;
+  if (is_stamped && jumps) held_.clear();
+  if (is_stamped && (jumps || last_.arrival > after(last.arrival, kLongestRest))) {
+    last_stamp_.reset();
+  }
   if (is_stamped) measure(stamp);
   const std::int64_t since_stamp = std::exchange(fields_, fields_ + fields_of(picture));
   if (paces_.empty() && (!is_stamped || !held_.empty())) {

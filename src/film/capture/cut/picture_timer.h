@@ -20,6 +20,7 @@ class PictureTimer {
   void measure(Ticks stamp);
   Ticks time_of(std::int64_t fields) const;
 
+  Stamp last_;
   std::optional<Ticks> last_stamp_;
   std::int64_t fields_ = 0;   // that have been shown since that time
   std::deque<double> paces_;  // ticks for a field, between each of the latest pairs of timestamps

@@ -9,6 +9,7 @@ constexpr double kTicksPerSample = 1.0 * media::ts::kTicksPerSecond / SoundReel:
 // explains, or has been off to one side for a while.
 constexpr double kLeastLeap = 0.015 * media::ts::kTicksPerSecond;  // most of a frame of AAC
 constexpr double kMostJitter = 0.025 * media::ts::kTicksPerSecond;
+constexpr double kLeastJump = 0.1 * media::ts::kTicksPerSecond;
 constexpr double kJittersInALeap = 4;
 constexpr double kMostDrift = 0.005 * media::ts::kTicksPerSecond;
 constexpr int kRunsThatShowDrift = 40;
@@ -42,13 +43,13 @@ void SoundReel::add(FeedPacket packet) {
 }
 
 void SoundReel::drop_before(Date arrival) {
-  const Date oldest = arrival - kMostSkew;
+  const Date oldest = arrival - kMostApart;
   while (!waiting_.empty() && waiting_.packets().front().arrival < oldest) waiting_.pop();
   while (!runs_.empty() && runs_.front().arrival < oldest) runs_.pop_front();
 }
 
 void SoundReel::wind_to(Date arrival) {
-  while (!waiting_.empty() && waiting_.packets().front().arrival < arrival + kMostSkew) {
+  while (!waiting_.empty() && waiting_.packets().front().arrival < arrival + kMostApart) {
     const FeedPacket packet = waiting_.pop();
     try {
       decode(packet);
@@ -76,7 +77,8 @@ void SoundReel::decode(const FeedPacket& packet) {
       if (is_timed) {
         join({static_cast<double>(wrap(frame->pts)), packet.arrival, std::move(frame)});
       } else if (!runs_.empty()) {
-        runs_.push_back({runs_.back().end(), packet.arrival, std::move(frame), runs_.back().error});
+        runs_.push_back({runs_.back().end(), packet.arrival, std::move(frame), runs_.back().error,
+                         runs_.back().clock_since});
       }
     }
   }
@@ -88,6 +90,7 @@ void SoundReel::join(Run run) {
     const double leap = std::abs(error - runs_.back().error);
     const double most = std::max(kLeastLeap, kJittersInALeap * jitter_);
     jitter_ += (std::min(leap, kMostJitter) - jitter_) / 16;
+    run.clock_since = error < -kLeastJump ? run.arrival : runs_.back().clock_since;
     if (leap < most) {
       run.time = runs_.back().end();
       run.error = error;
@@ -126,12 +129,13 @@ bool SoundReel::lacks_until(Ticks time, Date now) const {
   constexpr std::chrono::seconds kOffTheAir{1};
   if (!waiting_.empty() || last_arrival_ < now - kOffTheAir || runs_.empty()) return false;
   const double lacking = ticks_apart(runs_.back().end(), static_cast<double>(time));
-  return lacking > 0 && lacking < to_ticks(to_seconds(kMostSkew));
+  return lacking > 0 && lacking < to_ticks(to_seconds(kMostApart));
 }
 
-void SoundReel::copy(double time, std::ptrdiff_t from, std::ptrdiff_t until, Samples& out) const {
+void SoundReel::copy(double time, Date clock_since, std::ptrdiff_t from, std::ptrdiff_t until,
+                     Samples& out) const {
   constexpr double kTieBreak = 0.01;  // so that runs which follow each other are rounded alike
-  for (const Run& run : runs_) {
+  const auto put = [&](const Run& run) {
     const std::ptrdiff_t start =
         std::lround(ticks_apart(time, run.time) / kTicksPerSample + kTieBreak);
     const std::ptrdiff_t first = std::max(from, start);
@@ -141,6 +145,12 @@ void SoundReel::copy(double time, std::ptrdiff_t from, std::ptrdiff_t until, Sam
       // The encoder refuses what is no number, as a damaged frame may be.
       std::ranges::transform(std::span(samples + (first - start), count), &out[channel][first],
                              [](float sample) { return std::abs(sample) <= 2 ? sample : 0.F; });
+    }
+  };
+  // Sound from after a later jump stays only where there is no other.
+  for (const bool is_later : {true, false}) {
+    for (const Run& run : runs_) {
+      if ((run.clock_since - kMostApart > clock_since) == is_later) put(run);
     }
   }
 }

@@ -11,7 +11,7 @@ class SoundReel {
  public:
   static constexpr int kRate = media::ts::SoundFormat().sample_rate;
   // How far sound and pictures of one moment may arrive apart, with a block's length.
-  static constexpr std::chrono::seconds kMostSkew{3};
+  static constexpr std::chrono::seconds kMostApart{3};
   using Samples = std::array<std::vector<float>, 2>;
 
   void add(FeedPacket packet);
@@ -26,7 +26,9 @@ class SoundReel {
   // Whether more sound up to that time can be expected soon.
   bool lacks_until(Ticks time, Date now) const;
   // Overwrites [from, until) of `out`, whose sample 0 is at the feed's `time`, where it has sound.
-  void copy(double time, std::ptrdiff_t from, std::ptrdiff_t until, Samples& out) const;
+  // If the clock has read that time twice, it takes the one after the jump at `clock_since`.
+  void copy(double time, Date clock_since, std::ptrdiff_t from, std::ptrdiff_t until,
+            Samples& out) const;
 
  private:
   struct Run {
@@ -34,6 +36,7 @@ class SoundReel {
     Date arrival;
     av::Owned<AVFrame> frame;
     double error = 0;  // how much later its timestamp puts it
+    Date clock_since;  // when the clock last went back before it
 
     double end() const;
   };

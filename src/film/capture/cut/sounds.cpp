@@ -46,7 +46,8 @@ void encode_sound(const SoundReel& reel, const ingest::Recipe::Sound& track, con
   for (std::ptrdiff_t place = 0; place < frames; ++place) {
     const std::optional<Ticks> offset = layout.frames[place].offset;
     if (!offset) continue;
-    reel.copy(static_cast<double>(origin + *offset), place == 0 ? 0 : sample_at(start_of(place)),
+    reel.copy(static_cast<double>(origin + *offset), layout.frames[place].clock_since,
+              place == 0 ? 0 : sample_at(start_of(place)),
               place == frames - 1 ? count : sample_at(start_of(place + 1)), samples);
   }
 

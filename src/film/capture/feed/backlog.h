@@ -35,7 +35,14 @@ class Backlog {
     bytes_ -= cost_of(oldest);
     return oldest;
   }
+  void shift_dates(Date::duration by) {
+    for (FeedPacket& packet : packets_) {
+      packet.arrival += by;
+      packet.reception.listening_since += by;
+    }
+  }
 
+  bool is_nearly_full() const { return bytes_ > most_bytes_ - most_bytes_ / 4; }
   bool empty() const { return packets_.empty(); }
   const std::deque<FeedPacket>& packets() const { return packets_; }
 

@@ -20,6 +20,14 @@ constexpr Seconds seconds_of(Ticks ticks) {
   return static_cast<Seconds>(ticks) / media::ts::kTicksPerSecond;
 }
 
+// How a recorder came by a picture.
+struct Reception {
+  Date listening_since;
+  std::int64_t run = 0;  // counts the jumps of the clock. ClockRuns gives it, and the next two
+  Date run_since;
+  Seconds most_delay = 0;  // by which it may have been held up on its way, or in this recorder
+};
+
 inline Date after(Date date, Seconds time) { return date + to_date(time).time_since_epoch(); }
 
 }  // namespace kvod::capture

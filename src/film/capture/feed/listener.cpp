@@ -6,21 +6,24 @@
 
 namespace kvod::capture {
 
-Listener::Listener(Ports& ports, const FeedUrl& url, Spool& spool, std::function<Date()> date)
+Listener::Listener(Ports& ports, const FeedUrl& url, Spool& spool, Dater::AgreedDate agreed_date)
     : url_(url),
       spool_(spool),
-      date_(std::move(date)),
+      dater_(std::move(agreed_date)),
       tap_(ports, url),
       thread_(std::bind_front(&Listener::listen, this)) {}
 
 Backlog Listener::take() {
+  const Date::duration correction = dater_.read().best_correction();
   const std::scoped_lock lock(mutex_);
+  heard_.shift_dates(correction);
   return std::exchange(heard_, {});
 }
 
 std::optional<Date> Listener::last_picture() const {
+  const Date::duration correction = dater_.read().best_correction();
   const std::scoped_lock lock(mutex_);
-  return last_picture_;
+  return last_picture_ ? std::optional(*last_picture_ + correction) : std::nullopt;
 }
 
 std::string Listener::losses() const {
@@ -60,7 +63,8 @@ void Listener::listen(const std::stop_token& stop) {
 }
 
 void Listener::read(const std::stop_token& stop) {
-  FeedReader reader([&](std::span<std::uint8_t> out) { return receive(out, stop); }, date_);
+  FeedReader reader([&](std::span<std::uint8_t> out) { return receive(out, reader, stop); },
+                    [this] { return dater_.read().date; });
   while (!stop.stop_requested()) {
     FeedPacket packet = reader.next();
     const std::scoped_lock lock(mutex_);
@@ -90,12 +94,23 @@ std::optional<Bytes> Listener::next_in_order(const std::stop_token& stop) {
   }
 }
 
-std::size_t Listener::receive(std::span<std::uint8_t> out, const std::stop_token& stop) {
+// Empty at a silence.
+void Listener::spool(ByteView datagram) {
+  const Dater::Reading now = dater_.read();
+  spool_.add(now.date + now.best_correction(), datagram,
+             now.correction ? std::nullopt : std::optional(std::chrono::steady_clock::now()));
+}
+
+std::size_t Listener::receive(std::span<std::uint8_t> out, FeedReader& reader,
+                              const std::stop_token& stop) {
   while (unread_.empty()) {
     std::optional<Bytes> next = next_in_order(stop);
     if (next && next->empty()) continue;  // which is no silence
-    spool_.add(date_(), next ? ByteView(*next) : ByteView());
-    if (!next) return 0;
+    if (!next) {
+      spool({});
+      return 0;
+    }
+    if (const Bytes pared = reader.pare(*next); !pared.empty()) spool(pared);
     datagram_ = std::move(*next);
     unread_ = datagram_;
   }

@@ -5,6 +5,7 @@
 
 #include "film/capture/feed/backlog.h"
 #include "film/capture/feed/copy_filter.h"
+#include "film/capture/feed/dater.h"
 #include "film/capture/feed/port.h"
 #include "film/capture/feed/rtp.h"
 #include "film/capture/feed/spool.h"
@@ -15,9 +16,10 @@ namespace kvod::capture {
 class Listener {
  public:
   // Keeps the references. Throws Error.
-  Listener(Ports& ports, const FeedUrl& url, Spool& spool, std::function<Date()> date);
+  Listener(Ports& ports, const FeedUrl& url, Spool& spool, Dater::AgreedDate agreed_date);
 
-  // What has come since the last call. From any thread, like the next two.
+  // What has come since the last call. From any thread, like the next two. Dates are right only
+  // once there is an agreed one.
   Backlog take();
   std::optional<Date> last_picture() const;
   // What this recorder has itself lost of the feed, in words. Empty if nothing.
@@ -30,11 +32,12 @@ class Listener {
   void listen(const std::stop_token& stop);
   void read(const std::stop_token& stop);
   std::optional<Bytes> next_in_order(const std::stop_token& stop);
-  std::size_t receive(std::span<std::uint8_t> out, const std::stop_token& stop);
+  std::size_t receive(std::span<std::uint8_t> out, FeedReader& reader, const std::stop_token& stop);
+  void spool(ByteView datagram);
 
   FeedUrl url_;
   Spool& spool_;
-  std::function<Date()> date_;
+  Dater dater_;
   Tap tap_;
   RtpSequencer rtp_;
   CopyFilter copies_;

@@ -1,5 +1,6 @@
 #include "film/capture/feed/reader.h"
 
+#include "film/media/ts/packet.h"
 #include "protocol/wire/packet.h"
 
 namespace kvod::capture {
@@ -160,6 +161,54 @@ bool FeedReader::records(int pid) const {
   return first != nullptr && (has(AVMEDIA_TYPE_VIDEO) || has(AVMEDIA_TYPE_AUDIO));
 }
 
+// Empty until a programme is being recorded. An earlier one takes over once its picture is sent.
+std::optional<std::set<int>> FeedReader::needed_pids() const {
+  const AVProgram* first = format_ ? programme() : nullptr;
+  if (first == nullptr || !transport_.has_carried(picture_of(*first).value())) return std::nullopt;
+  std::set<int> needed{media::ts::kAssociationPid};
+  bool is_later = false;
+  for (const AVProgram* each : std::span(format_->programs, format_->nb_programs)) {
+    needed.insert(each->pmt_pid);
+    if (is_later) continue;
+    for (const AVMediaType type : {AVMEDIA_TYPE_VIDEO, AVMEDIA_TYPE_AUDIO}) {
+      for (const AVStream* stream : streams_of(*format_, *each, type)) needed.insert(stream->id);
+    }
+    is_later = each == first;
+  }
+  return needed;
+}
+
+bool FeedReader::is_a_table(int pid) const {
+  const std::span programmes(format_->programs, format_->nb_programs);
+  return pid == media::ts::kAssociationPid ||
+         std::ranges::count(programmes, pid, &AVProgram::pmt_pid) > 0;
+}
+
+Bytes FeedReader::pare(ByteView datagram) {
+  namespace ts = media::ts;
+  constexpr int kPaddingPid = 0x1FFF;
+  std::optional<std::set<int>> needed = needed_pids();
+  Bytes pared;
+  for (ByteView rest = datagram; !rest.empty(); rest = rest.subspan(ts::kPacketBytes)) {
+    // It takes the whole feed to find packets that do not lie evenly in their datagrams.
+    if (rest.size() < ts::kPacketBytes || rest[0] != ts::kSyncByte) {
+      return {datagram.begin(), datagram.end()};
+    }
+    const int pid = ts::pid_of(rest);
+    Flow& flow = flows_[pid];
+    if (heard_at_ > flow.until + kSilence) flow.since = heard_at_;
+    flow.until = heard_at_;
+    // A stream may begin before the table that lists it has been read.
+    const bool may_be_listed = heard_at_ <= flow.since + kPatienceForATable;
+    if (pid != kPaddingPid && (!needed || needed->contains(pid) || may_be_listed)) {
+      pared.insert(pared.end(), rest.begin(), rest.begin() + ts::kPacketBytes);
+    }
+    // The reader has yet to see this table, which may list any stream that follows it.
+    if (needed && is_a_table(pid)) needed.reset();
+  }
+  return pared;
+}
+
 // Says whether the packet is to be recorded.
 bool FeedReader::label(const AVStream& stream, FeedPacket& packet) {
   const AVProgram* first = programme();
@@ -175,6 +224,7 @@ bool FeedReader::label(const AVStream& stream, FeedPacket& packet) {
   }
   if (!lineup_ || *lineup_ != lineup) lineup_ = std::make_shared<Lineup>(std::move(lineup));
   packet.lineup = lineup_;
+  packet.reception.listening_since = listening_since_;
   packet.codec = stream.codecpar->codec_id;
   picture_pid_ = picture_of(*first).value_or(-1);
   if (stream.id != picture_pid_) return packet.sound_track.has_value();

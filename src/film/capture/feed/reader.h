@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "film/capture/feed/clock.h"
 #include "film/capture/feed/transport.h"
 #include "film/ingest/read/sound_marks.h"
@@ -38,6 +40,9 @@ struct FeedPacket {
   // again.
   bool provisional = false;
   bool begins_afresh = false;  // a picture that follows from none that is before it here
+  Reception reception;
+
+  bool is_key() const { return (coded->flags & AV_PKT_FLAG_KEY) != 0; }
 };
 
 // Moves as much as fits from the front of `unread`, as a reader's source must.
@@ -57,8 +62,16 @@ class FeedReader {
   // Blocks. When the pictures stop or the tables change, it gives all that it has, and then a
   // packet with no contents.
   FeedPacket next();
+  // Without its padding, and streams that no reader would record. The source may call it, on each
+  // datagram that it is about to give.
+  Bytes pare(ByteView datagram);
 
  private:
+  struct Flow {
+    Date since;
+    Date until;
+  };
+
   std::size_t hear(const av::Source& source, std::span<std::uint8_t> out);
   bool have_pictures_stopped();
   bool open();
@@ -69,9 +82,12 @@ class FeedReader {
   const AVProgram* programme() const;
   bool awaits_an_earlier_programme() const;
   bool records(int pid) const;
+  std::optional<std::set<int>> needed_pids() const;
+  bool is_a_table(int pid) const;
   bool label(const AVStream& stream, FeedPacket& packet);
 
   std::function<Date()> date_;
+  Date listening_since_ = date_();
   Transport transport_;
   av::Source source_;
   Date heard_at_;
@@ -80,6 +96,7 @@ class FeedReader {
   std::deque<FeedPacket> unlabelled_;
   std::optional<int> programme_number_;  // of the last packet that was labelled
   std::shared_ptr<const Lineup> lineup_;
+  std::map<int, Flow> flows_;  // by PID, of what has been pared
   int picture_pid_ = -1;
   std::int64_t picture_packets_ = 0;
   std::optional<Date> picture_heard_at_;  // empty during a break

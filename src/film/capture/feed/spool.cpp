@@ -2,8 +2,10 @@
 
 #include <charconv>
 #include <condition_variable>
+#include <fstream>
 
 #include "base/os/durable.h"
+#include "film/capture/feed/sealing.h"
 #include "film/media/asset_folder.h"
 #include "film/media/file.h"
 #include "protocol/auth/primitives.h"
@@ -23,8 +25,6 @@ constexpr auto kLeadIn = 10s;
 constexpr auto kWorthSyncing = 3s;
 constexpr std::size_t kMostUnwritten = 64 << 20;  // in memory, while the disk hangs
 constexpr std::uint64_t kLeftFree = 256 << 20;    // for the nodes that share the disk
-constexpr std::size_t kNonceBytes = crypto_secretbox_NONCEBYTES;
-constexpr std::size_t kSealBytes = kNonceBytes + crypto_secretbox_MACBYTES;
 
 Date date_of(std::int64_t ms) { return Date(std::chrono::milliseconds(ms)); }
 
@@ -51,27 +51,22 @@ std::map<std::int64_t, std::uint64_t> pieces_in(const fs::path& folder) {
   return pieces;
 }
 
-Bytes seal(const Key& key, ByteView plain) {
-  auth::start_sodium();
-  Bytes sealed(kSealBytes + plain.size());
-  randombytes_buf(sealed.data(), kNonceBytes);
-  crypto_secretbox_easy(&sealed[kNonceBytes], plain.data(), plain.size(), sealed.data(),
-                        key.data());
-  return sealed;
-}
-
-std::optional<Bytes> unseal(const Key& key, ByteView sealed) {
-  auth::start_sodium();
-  if (sealed.size() <= kSealBytes) return std::nullopt;
-  Bytes plain(sealed.size() - kSealBytes);
-  if (crypto_secretbox_open_easy(plain.data(), &sealed[kNonceBytes], sealed.size() - kNonceBytes,
-                                 sealed.data(), key.data()) != 0) {
-    return std::nullopt;
-  }
-  return plain;
+// The machine's own clock may have been set since, so it is the last resort.
+Date arrival_of(const SpoolPiece::Datagram& datagram, const SpoolPiece& piece,
+                const Spool::Clocks& clocks) {
+  const Date noted = date_of(datagram.arrival_ms());
+  if (!datagram.has_steady_ms()) return noted;
+  if (piece.boot().empty() || piece.boot() != clocks.boot) return noted + clocks.own_is_behind;
+  return clocks.steady_began + std::chrono::milliseconds(datagram.steady_ms());
 }
 
 }  // namespace
+
+std::string this_boot() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
 
 Spool::Spool(fs::path folder, const Key& key, Date from, std::uint64_t most_bytes)
     : folder_(std::move(folder)),
@@ -82,13 +77,13 @@ Spool::Spool(fs::path folder, const Key& key, Date from, std::uint64_t most_byte
       stored_until_(from),
       thread_(std::bind_front(&Spool::keep, this)) {}
 
-void Spool::recall(const std::function<void(FeedPacket)>& use) const {
+void Spool::recall(const std::function<void(FeedPacket)>& use, const Clocks& clocks) const {
   for (auto next = inherited_.begin(); next != inherited_.end();) {
     Name name = (next++)->first;
     std::optional<SpoolPiece> piece = read(name);  // empty at the run's end
     int place = 0;
     ByteView unread;
-    Date arrival;
+    Date arrival = piece ? arrival_of(piece->datagrams(0), *piece, clocks) : Date();
     const auto give = [&](std::span<std::uint8_t> out) -> std::size_t {
       if (unread.empty() && piece && place == piece->datagrams_size()) {
         piece = next == inherited_.end() ? std::nullopt : read(next->first);
@@ -98,7 +93,7 @@ void Spool::recall(const std::function<void(FeedPacket)>& use) const {
       }
       if (unread.empty() && piece) {
         const SpoolPiece::Datagram& datagram = piece->datagrams(place++);
-        arrival = date_of(datagram.arrival_ms());
+        arrival = arrival_of(datagram, *piece, clocks);
         unread = auth::bytes_of(datagram.bytes());
       }
       return give_from(unread, out);
@@ -112,7 +107,7 @@ void Spool::recall(const std::function<void(FeedPacket)>& use) const {
   }
 }
 
-void Spool::add(Date arrival, ByteView datagram) {
+void Spool::add(Date arrival, ByteView datagram, std::optional<Time> steady) {
   const std::scoped_lock lock(mutex_);
   unwritten_bytes_ += sizeof(SpoolPiece::Datagram) + datagram.size();
   if (unwritten_bytes_ > kMostUnwritten) {
@@ -121,6 +116,7 @@ void Spool::add(Date arrival, ByteView datagram) {
   }
   SpoolPiece::Datagram& added = *unwritten_.add_datagrams();
   added.set_arrival_ms(arrival.time_since_epoch().count());
+  if (steady) added.set_steady_ms(steady->time_since_epoch() / 1ms);
   added.mutable_bytes()->assign(datagram.begin(), datagram.end());
 }
 
@@ -153,6 +149,7 @@ std::optional<SpoolPiece> Spool::read(Name piece) const try {
 
 void Spool::keep(const std::stop_token& stop) {
   for (const auto& [name, bytes] : on_disk_) bytes_ += bytes;
+  Date overflowed_until;
   for (bool is_last = false; !is_last;) {
     std::unique_lock lock(mutex_);
     std::condition_variable_any().wait_for(lock, stop, kBetweenPieces, [] { return false; });
@@ -162,7 +159,8 @@ void Spool::keep(const std::stop_token& stop) {
     const Date stored_until = stored_until_;
     lock.unlock();
     if (piece.datagrams().empty()) continue;
-    std::string failure;
+    if (bytes_ > most_bytes_) overflowed_until = date_of(on_disk_.begin()->first);
+    std::string failure = overflowed_until > stored_until ? "its spool is full" : "";
     try {
       trim(stored_until);
       write(std::move(piece));
@@ -178,6 +176,7 @@ void Spool::keep(const std::stop_token& stop) {
 
 void Spool::write(SpoolPiece piece) {
   piece.set_follows(std::exchange(last_written_, 0));
+  if (piece.datagrams(0).has_steady_ms()) piece.set_boot(this_boot());
   Name name = piece.datagrams().rbegin()->arrival_ms();
   if (!on_disk_.empty()) name = std::max(name, on_disk_.rbegin()->first + 1);
   if (!exists(folder_)) os::make_folders_durably(folder_);

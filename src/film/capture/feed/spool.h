@@ -10,6 +10,8 @@
 
 namespace kvod::capture {
 
+std::string this_boot();  // of the machine. Empty if it is unknown
+
 // A copy on disk of what a recorder has heard for one order and not yet seen stored, so that a
 // restart loses none of it. It writes on a thread of its own, so that a slow, full or broken disk
 // costs only the copy. Each piece is a sealed file, named by the date of its last datagram.
@@ -17,15 +19,23 @@ class Spool {
  public:
   static constexpr std::uint64_t kMostBytes = 1 << 30;  // past this, the oldest pieces go
 
+  // What makes agreed dates of the readings of this machine's clocks, as they are now.
+  struct Clocks {
+    Date::duration own_is_behind{};
+    Date steady_began;
+    std::string boot = this_boot();
+  };
+
   // `from` is the programme's start.
   Spool(std::filesystem::path folder, const Key& key, Date from,
         std::uint64_t most_bytes = kMostBytes);
 
   // Reads what earlier runs left. A break in the feed ends each run, and stands for a lost piece.
-  void recall(const std::function<void(FeedPacket)>& use) const;
+  void recall(const std::function<void(FeedPacket)>& use, const Clocks& clocks) const;
 
   // All three are for any thread, and never wait for the disk.
-  void add(Date arrival, ByteView datagram);  // empty at a silence
+  // A datagram is empty at a silence. It has a `steady` time if its date is by the machine's clock.
+  void add(Date arrival, ByteView datagram, std::optional<Time> steady = {});
   void note_stored(Date until);
   std::string failure() const;  // empty if the last piece was written
 

@@ -100,6 +100,7 @@ void Link::hear(Time now, Time arrived, const Frame& frame) {
   peer_rest_ = std::chrono::milliseconds(frame.rest_ms());
   peer_lateness_ = lateness_of(frame);
   peer_finds_others_late_ = frame.others_late();
+  peers_intake_is_full_ = frame.intake_full();
   rouse(now + rest());
 }
 
@@ -118,6 +119,7 @@ std::optional<Link::Echo> Link::measure(Time now, Time arrived, const Frame& fra
     round_trip_ = round_trip;
     offset_ = to_seconds(time_of(frame.sent_ns()) + round_trip / 2 - arrived);
   }
+  queue_from_peer_ = arrived + to_duration(offset_) - time_of(frame.sent_ns()) - round_trip_ / 2;
   return Echo{echo, time_of(frame.sent_ns() - frame.echo_held_ns()) - echo};
 }
 
@@ -193,6 +195,7 @@ Frame Link::bare_frame(Time now) {
   frame.set_rest_ms(std::chrono::floor<std::chrono::milliseconds>(own_rest_).count());
   frame.set_resting(now < rest_until_);
   frame.set_others_late(others_late_);
+  frame.set_intake_full(intake_full_);
   frame.set_late_ms(std::chrono::ceil<std::chrono::milliseconds>(own_lateness_).count());
   if (!unacknowledged_.empty() && now > unacknowledged_.front().sent_at) {
     unacknowledged_.front().followed_at = std::min(unacknowledged_.front().followed_at, now);

@@ -91,6 +91,29 @@ void Links::compare_peers(Time now) {
   }
 }
 
+bool Links::one_peers_intake_is_full() const {
+  return std::ranges::count_if(std::views::values(peers_), [](const Peer& peer) {
+           return peer.link.up() && peer.link.peers_intake_is_full();
+         }) == 1;
+}
+
+void Links::set_intake_full(bool full) {
+  for (Peer& peer : std::views::values(peers_)) peer.link.set_intake_full(full);
+}
+
+Duration Links::shared_queue(Time now) const {
+  int witnesses = 0;
+  Duration shortest = Duration::max();
+  Duration longest{};
+  for (const Peer& peer : std::views::values(peers_)) {
+    if (!peer.link.up() || peer.heard < now - 2 * Link::kHeartbeat) continue;
+    ++witnesses;
+    shortest = std::min(shortest, peer.link.queue_from_peer());
+    longest = std::max(longest, peer.link.queue_from_peer());
+  }
+  return witnesses > 1 && shortest > longest / 2 ? shortest : Duration{};
+}
+
 void Links::review(Time now, const Directory& directory) {
   const Duration overdue = now - std::min(now, std::exchange(review_due_, now + Link::kHeartbeat));
   note_lag(now, std::max(overdue, std::exchange(longest_unread_, {})));

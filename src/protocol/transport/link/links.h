@@ -47,6 +47,8 @@ class Links {
 
   // Every 50 ms, and any delay counts as lateness. Fits the rests to the cluster's size.
   void review(Time now, const Directory& directory);
+  // The node is so far behind with its work, and its peers are told.
+  void note_lag(Time now, Duration lag);
 
   // Comes first whenever the node is given the time. True, once, if the process has woken from a
   // pause for which its peers have given it up; then every link has gone down.
@@ -73,6 +75,12 @@ class Links {
   Duration lateness_of_most_peers() const;
   // Servers do not hear each other, so this is how one learns that it is not late alone.
   bool most_peers_find_others_late() const;
+  // So a delay on the way there says nothing of this end's link. If several say so at once, what
+  // they have in common is more likely their servers.
+  bool one_peers_intake_is_full() const;
+  void set_intake_full(bool full);
+  // How long frames wait on their way here, if those of all peers, and at least two, wait alike.
+  Duration shared_queue(Time now) const;
   std::size_t count_up() const { return count_up_; }
   Address address_of(PeerId peer) const { return peers_.at(peer).address; }
   Seconds offset_of(PeerId peer) const;
@@ -94,7 +102,6 @@ class Links {
   };
 
   Peer& meet(Time now, PeerId id, Address address);
-  void note_lag(Time now, Duration lag);
   void compare_peers(Time now);
   void fit_rests(Time now, const Directory& directory);
   bool is_in_doubt() const { return standing_ == Standing::kInDoubt || awaits_verdict(); }

@@ -16,10 +16,11 @@ class Arrears {
   void count_owed(Time now, double blocks) { owed_.add(now, blocks); }
   void count_sent(Time now) { sent_.add(now, 1); }
 
+  bool are_general(Time now) { return is_general(now, behind_); }
   bool misses_pictures(Time now) { return is_general(now, missed_); }
   // A sender that is only catching up has old film too, but sends more than falls due.
   bool grow(Time now) { return sent_.sum(now) < kKeepsUp * owed_.sum(now); }
-  bool are_slight(Time now) { return !is_general(now, behind_) && !grow(now); }
+  bool are_slight(Time now) { return !are_general(now) && !grow(now); }
 
  private:
   static constexpr Duration kUsualBlock = std::chrono::milliseconds(500);

@@ -33,13 +33,20 @@ constexpr Duration kRisesAfter = 10s;
 constexpr double kRisePerSecond = 0.005;
 constexpr Duration kLapse = 90s;
 
+constexpr Duration kShortQueue = 3ms;  // which a server already takes for a sign of a full link
+constexpr Duration kQueueLingers = 300ms;
+constexpr Duration kLongQueue = 20ms;  // more than another route through a core would add
+constexpr Duration kStanding = 300ms;
+
 // Feeds overlap while streams merge, and may fill the link. Starts must still gain on their film.
 constexpr double kLeastSpare = 0.05;
 constexpr Rate kOneStart = from_streams(2);
 
 }  // namespace
 
-void IntakeMeter::advance(Time now, const Use& use, bool shared) {
+void IntakeMeter::advance(Time now, const Use& use, bool shared, Duration queue) {
+  if (queue > kShortQueue) queued_at_ = now;
+  long_queue_since_ = queue > kLongQueue ? std::min(long_queue_since_, now) : kNever;
   const Seconds step = readings_.empty() ? 0 : to_seconds(now - readings_.back().at);
   for (Rate* best : {&best_burst_, &best_load_}) *best = *best * std::exp(-step / kProofFadesIn);
   readings_.push_back({now, use});
@@ -60,6 +67,7 @@ IntakeMeter::Spell IntakeMeter::last(Duration length) const {
 
 void IntakeMeter::weigh_bursts(Time now) {
   const auto [arriving, loses] = last(kBurst);
+  if (narrow_ && long_queue_since_ <= now) overrun_at_ = now;
   if (loses) {
     overrun_at_ = now;
     if (arriving >= kSafe * budget_) best_burst_ = std::min(best_burst_, arriving);
@@ -85,7 +93,21 @@ bool IntakeMeter::is_saturated() const {
 
 bool IntakeMeter::was_overrun(Time now) const { return now < overrun_at_ + kOverrunRemembered; }
 
+// A link is never idle while it has a queue, so it then brings in as much as in any burst.
+bool IntakeMeter::has_standing_queue(Time now) const {
+  return long_queue_since_ <= now - kStanding && now > held_up_at_ + kStanding &&
+         last(kStanding).arriving > kSafe * best_burst_;
+}
+
+bool IntakeMeter::can_drain_queue(Rate feeds, Time now) const {
+  return now < queued_at_ + kQueueLingers && readings_.size() > 1 &&
+         feeds < std::max(last(kBurst).arriving, last(kLoad).arriving);
+}
+
 void IntakeMeter::weigh_load(Time now, bool shared) {
+  if (has_standing_queue(now)) {
+    narrow_ = {narrow_ ? narrow_->streams : last(kStanding).arriving, now};
+  }
   const auto [arriving, loses] = last(kLoad);
   if (!loses) {
     best_load_ = std::max(best_load_, arriving);

@@ -12,8 +12,8 @@ namespace kvod::transport {
 // what arrives shows otherwise: see journal/bug-node-keeps-no-account-of-its-intake.md.
 //
 // It is wider if more than the budget arrives whole. It is narrower if film from most servers
-// begins to be lost just as more arrives than ever arrived whole. A link that is merely lossy loses
-// as much at any load.
+// begins to be lost, or that from all of them to queue, just as more arrives than ever arrived
+// whole. A link that is merely lossy or long is so at any load.
 class IntakeMeter {
  public:
   // Since the node started.
@@ -27,12 +27,16 @@ class IntakeMeter {
 
   void set_budget(Rate streams) { budget_ = streams; }
   // Every 50 ms or so. `shared`: the losses are not those of one server among others.
-  void advance(Time now, const Use& use, bool shared);
+  // `queue`: how long what every server sends waits on its way.
+  void advance(Time now, const Use& use, bool shared, Duration queue);
   // What waited in the node's sockets meanwhile will seem to arrive all at once.
   void note_hold_up(Time now) { held_up_at_ = now; }
 
   // A burst has lately lost film.
   bool was_overrun(Time now) const;
+  // There is a queue, which will go once starts and repair are held back. If the feeds alone are
+  // too many, only their servers can shed some.
+  bool can_drain_queue(Rate feeds, Time now) const;
   // What the servers may send beside feeds of so many streams.
   Rate spare_beside(Rate feeds, Time now) const;
   // What feeds may take, for a newcomer to be let in. A link that is not narrow needs no limit,
@@ -57,6 +61,7 @@ class IntakeMeter {
   Spell last(Duration length) const;
   void weigh_bursts(Time now);
   bool is_saturated() const;
+  bool has_standing_queue(Time now) const;
   void weigh_load(Time now, bool shared);
   Rate capacity(Time now) const;
 
@@ -66,6 +71,8 @@ class IntakeMeter {
   Rate best_load_;
   Time overrun_at_ = Time::min();
   Time held_up_at_ = Time::min();
+  Time queued_at_ = Time::min();
+  Time long_queue_since_ = kNever;
   std::optional<Finding> narrow_;
 };
 

@@ -48,7 +48,7 @@ class LinkMeter {
     ByteCount lost;
     ByteCount packet;              // the film in one
     bool viewers_wait = false;     // for a stream, just now
-    bool some_are_spared = false;  // the delay that the other witnesses have
+    bool some_are_spared = false;  // the delay, so it is the receivers' own
 
     ByteCount total() const { return sent + padding; }
   };

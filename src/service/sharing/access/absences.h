@@ -31,6 +31,7 @@ class Absences {
     while (!by_end_.empty() && now >= by_end_.begin()->first) end(by_end_.begin()->second);
   }
 
+  std::size_t screens() const { return by_screen_.size(); }
   Rate streams() const { return streams_.value(); }
   Rate streams_of(ScreenId screen) const {
     const auto absence = by_screen_.find(screen);

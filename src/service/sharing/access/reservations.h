@@ -27,6 +27,7 @@ class Reservations {
   void advance(Time now);
 
   std::size_t viewers() const { return viewers_; }
+  std::size_t absent_viewers() const { return absences_.screens(); }
   Rate unshared() const { return unshared_.value(); }  // their streams, if no two shared one
   // Fills in all that follows from the viewers.
   void describe(Occupancy& node) const;

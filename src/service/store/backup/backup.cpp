@@ -290,10 +290,12 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
 
 BackupContents verify_backup(const fs::path& file) { return tally_of(file).contents(); }
 
-// The catalog comes last, so that nobody can open a film before their place in it is back.
+// The catalog comes after the places, so that nobody can open a film before their place in it is
+// back. The orders to record come after that, since recorders act on them at once, by the catalog.
 Restored restore(const StoreConfig& config, const fs::path& file,
                  const std::vector<std::string>& nodes,
-                 const std::function<void(const CatalogChanges&)>& last_step) {
+                 const std::function<void(const CatalogChanges&)>& last_step,
+                 const std::function<std::string(const std::string&)>& amend_order) {
   const Tally tally = tally_of(file);
   Client client(config, kPatience);
   const std::string digest = read_archive(file, [](const auto&, const auto&) {});
@@ -302,6 +304,7 @@ Restored restore(const StoreConfig& config, const fs::path& file,
 
   Batches& rest = run.writes();
   Entries catalog;
+  Entries captures;
   read_archive(file, [&](const std::string& key, const std::string& value) {
     if (key == keys::kStoreName) return;  // nodes tell a new store by its own
     if (key.starts_with(keys::kOrders)) {
@@ -310,6 +313,8 @@ Restored restore(const StoreConfig& config, const fs::path& file,
       rest.add(put_if_absent(key, value), [&, pack = Entry{key, value}](const Json& result) {
         if (!held(result)) merge_pack(client, pack, rest);
       });
+    } else if (key.starts_with(keys::kCaptures)) {
+      captures.emplace(key, value);
     } else if (!is_of_the_catalog(key)) {
       rest.add(put_if_absent(key, value));
     } else {
@@ -320,6 +325,8 @@ Restored restore(const StoreConfig& config, const fs::path& file,
   carry_out_forgetting(client, config.keep, Marks::kAll);
   Restored restored =
       restore_catalog(client, CatalogState::of_copy(std::move(catalog)), nodes, rest);
+  for (const auto& [key, order] : captures) rest.add(put_if_absent(key, amend_order(order)));
+  rest.flush();
   restored.contents = tally.contents();
   if (last_step) last_step(restored.changes);
   // The marks of the runs that were interrupted go too.

@@ -34,10 +34,12 @@ struct Restored {
 // Writes nothing unless the file is sound and the store has no titles or viewings. The catalog is
 // the file's, brought up to date with what `nodes` remember. A restore that was interrupted may be
 // run again, with the same file; that includes its `last_step`, which comes once the titles are
-// back.
-Restored restore(const StoreConfig& config, const std::filesystem::path& file,
-                 const std::vector<std::string>& nodes = {},
-                 const std::function<void(const CatalogChanges&)>& last_step = {});
+// back. Each order to record is stored as `amend_order` returns it, once the catalog is whole.
+Restored restore(
+    const StoreConfig& config, const std::filesystem::path& file,
+    const std::vector<std::string>& nodes = {},
+    const std::function<void(const CatalogChanges&)>& last_step = {},
+    const std::function<std::string(const std::string&)>& amend_order = std::identity());
 
 // Adds to any store the titles, changes and purges that nodes remember and it lacks.
 Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::string>& nodes);

@@ -16,14 +16,13 @@ std::string apart(SubscriberId subscriber) {
   return its_crowd ? crowd(*its_crowd) : "";
 }
 
-int slice_of(SubscriberId subscriber) { return static_cast<int>(mix(raw(subscriber)) % kSlices); }
-
 std::string hex_if_any(std::optional<FilmKey> key) {
   return key ? fmt::format("{:x}", raw(*key)) : "";
 }
 
 }  // namespace
 
+int slice_of(SubscriberId subscriber) { return static_cast<int>(mix(raw(subscriber)) % kSlices); }
 std::string slice(int index) { return fmt::format("{}{:02x}/", kViewings, index); }
 
 std::vector<std::string> divisions() {

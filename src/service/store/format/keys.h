@@ -59,6 +59,7 @@ inline constexpr std::string_view kRestorers = "restorer/";  // each restore's m
 
 // Subscribers are spread evenly over slices, so that a backup reads small ranges.
 inline constexpr int kSlices = 256;
+int slice_of(SubscriberId subscriber);
 std::string slice(int index);
 
 // In order, the places at which to cut all keys into small ranges.

@@ -121,6 +121,7 @@ std::string encode(const ViewingRecord& record) {
     entry.set_end(raw(grant.end));
     entry.set_ends(ms_since(grant.session_began, grant.ends));
     entry.set_opened(ms_since(grant.session_began, grant.opened));
+    entry.set_edition(raw(grant.edition));
   }
   out.mutable_bookmarks()->Add(record.bookmarks.begin(), record.bookmarks.end());
   for (const auto& [bookmark, edit] : record.edits) {
@@ -143,8 +144,8 @@ ViewingRecord decode_viewing(std::string_view value) {
   for (const Stored::Grant& grant : in.grants()) {
     const Date began = date_after({}, grant.session_began());
     record.grants[static_cast<std::uint8_t>(grant.screen())] = {
-        grant.viewing(), date_after(began, grant.opened()), date_after(began, grant.ends()), began,
-        static_cast<SessionEnd>(grant.end())};
+        grant.viewing(), date_after(began, grant.opened()),    date_after(began, grant.ends()),
+        began,           static_cast<SessionEnd>(grant.end()), TitleId{grant.edition()}};
   }
   for (const Stored::Place& place : in.places()) record.places.merge(read_place(place, record));
   for (const Stored::Edit& edit : in.edits()) {

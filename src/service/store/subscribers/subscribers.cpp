@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "protocol/auth/grant.h"
 #include "service/store/etcd/agreed_clock.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/pack.h"
@@ -40,6 +41,31 @@ std::vector<SessionReport> records_in(const std::vector<Entry>& stored,
   }
   std::ranges::stable_sort(records, {}, [](const auto& record) { return record.name.began; });
   return records;
+}
+
+// It may yet have been ended by an order, or by another film on its screen.
+bool is_open_for(const Title& edition, const StoredGrant& grant, Date now) {
+  const bool is_in_its_term = now < grant.ends && grant.ends < now + 2 * auth::Grant::kLasts;
+  return grant.is_open() && is_in_its_term &&
+         (grant.edition == edition.id || grant.edition == TitleId{});
+}
+
+bool may_go_on(Client& client, SubscriberId subscriber, const Title& edition, Date now) {
+  const StopList stop_list{.orders = {{subscriber, read_orders(client, subscriber)}}};
+  std::vector<Position> positions;
+  std::map<std::uint8_t, StoredGrant> grants;
+  const Json viewings = keys_under(keys::viewings_of(subscriber));
+  for (const auto& [key, value] : unpacked(client.read_all(viewings))) {
+    const ViewingRecord record = decode_at(key, value, decode_viewing);
+    positions.push_back({TitleId{keys::id_in(key)}, record.places});
+    if (positions.back().title == edition.viewings_id()) grants = record.grants;
+  }
+  return std::ranges::any_of(grants, [&](const auto& entry) {
+    const auto& [screen, grant] = entry;
+    return is_open_for(edition, grant, now) &&
+           !stop_list.has_revoked(subscriber, grant.ends - auth::Grant::kLasts) &&
+           !has_gone_on(screen, edition.viewings_id(), grant.session_began, positions);
+  });
 }
 
 }  // namespace
@@ -79,6 +105,37 @@ bool Subscribers::anybody_has_place(TitleId film) {
     }
   }
   return false;
+}
+
+std::map<TitleId, SubscriberId> Subscribers::find_viewers(std::vector<const Title*> editions,
+                                                          SubscriberId likely) {
+  if (editions.empty()) return {};
+  const Date now = agreed_date(config_);
+  // No grant is given or renewed for a retired edition.
+  std::erase_if(editions, [now](const Title* edition) {
+    return edition->retired && now >= Date(edition->retired_at) + auth::Grant::kLasts;
+  });
+  std::map<TitleId, SubscriberId> viewers;
+  const auto search = [&](const std::string& prefix) {
+    for (const auto& [key, value] : unpacked(client_->read_all(keys_under(prefix)))) {
+      const TitleId film{keys::id_in(key)};
+      std::erase_if(editions, [&](const Title* edition) {
+        if (edition->viewings_id() != film) return false;
+        const auto is_open = [&](const auto& entry) {
+          return is_open_for(*edition, entry.second, now);
+        };
+        const SubscriberId subscriber = keys::subscriber_in(key);
+        return std::ranges::any_of(decode_at(key, value, decode_viewing).grants, is_open) &&
+               may_go_on(*client_, subscriber, *edition, now) &&
+               viewers.emplace(edition->id, subscriber).second;
+      });
+    }
+  };
+  search(keys::viewings_of(likely));
+  for (int step = 0; step < keys::kSlices && !editions.empty(); ++step) {
+    search(keys::slice((keys::slice_of(likely) + step) % keys::kSlices));
+  }
+  return viewers;
 }
 
 void Subscribers::block(SubscriberId subscriber) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "base/core/title.h"
 #include "service/store/store_config.h"
 #include "service/store/subscribers/forgetting.h"
 #include "service/store/viewing_record.h"
@@ -30,6 +31,11 @@ class Subscribers {
   Account read(SubscriberId subscriber);
   // Or a bookmark. It reads the viewings of all subscribers, until it finds one.
   bool anybody_has_place(TitleId film);
+  // For each of these editions that has one, a subscriber whose viewing of it may still go on,
+  // with a session or without. It begins at `likely`, and reads the viewings of all subscribers
+  // unless it finds one for each.
+  std::map<TitleId, SubscriberId> find_viewers(std::vector<const Title*> editions,
+                                               SubscriberId likely = {});
   void block(SubscriberId subscriber);
   void unblock(SubscriberId subscriber);
   // Ends their sessions, and erases all but the orders.
