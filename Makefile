@@ -1,16 +1,12 @@
 JOBS ?= $(shell nproc)
-HALF_THE_JOBS = $(shell echo $$((($(JOBS) + 1) / 2)))
-# A test that keeps time takes about one core on average, and several in bursts. A node that waits
-# for a core refuses viewers, so half of the cores are left free, and on two such a test runs alone.
-TIMED_JOBS = $(shell echo $$(($(JOBS) > 1 ? $(JOBS) / 2 : 1)))
 FUZZ_SECONDS ?= 300
 SINCE ?= HEAD
 SANITIZED := build-address build-thread
-CTEST = ctest --output-on-failure --no-tests=error
+CTEST = JOBS=$(JOBS) scripts/run-tests
 
 .PHONY: build build-tests $(SANITIZED) test audit fuzz lint format bench demo bundle deb clean
 .PHONY: packages test-packages quick changed fresh-machine box-on-arm ffmpeg-7 generated players
-.PHONY: untimed untimed-address untimed-thread timed
+.PHONY: all-builds untimed timed
 
 build: packages
 	cmake -S . -B build -G Ninja -DBUILD_TESTING=OFF
@@ -25,26 +21,24 @@ build-tests: generated
 
 $(SANITIZED): build-%: test-packages
 	cmake -S . -B $@ -G Ninja -DCMAKE_CXX_COMPILER=clang++-19 -DKVOD_SANITIZE=$*
-	cmake --build $@ -j $(HALF_THE_JOBS)
+	cmake --build $@ -j $(JOBS)
 
-# The three builds and the lint go side by side, and each build's untimed tests follow it at once.
-# The tests that keep time run last, with nothing else at work. The property tests take their seed
-# from the sources, so a failure repeats.
+# One step runs at a time, on all the cores, and a failure stops only what needs its result. The
+# property tests take their seed from the sources, so a failure repeats.
 test: export RC_PARAMS ?= seed=$(firstword $(shell find src -type f | sort | xargs cat | cksum))
 test:
-	$(MAKE) -j 5 -k --no-print-directory players lint untimed untimed-address untimed-thread; \
-	  untimed=$$?; $(MAKE) --no-print-directory timed && exit $$untimed
+	@scripts/check-disk
+	$(MAKE) -j 1 -k --no-print-directory untimed timed lint
 
-untimed: build-tests
-	$(CTEST) -j $(JOBS) --test-dir build -LE real_time --output-junit untimed.xml
-
-untimed-address untimed-thread: untimed-%: build-%
-	$(CTEST) -j $(HALF_THE_JOBS) --test-dir build-$* -LE real_time --output-junit untimed.xml
-
-timed: build-tests $(SANITIZED) players
+all-builds: build-tests $(SANITIZED) players
 	@mkdir -p build-all
 	@echo 'subdirs($(addprefix ../,build $(SANITIZED)))' >build-all/CTestTestfile.cmake
-	$(CTEST) -j $(TIMED_JOBS) --test-dir build-all -L real_time --output-junit timed.xml
+
+untimed: all-builds
+	$(CTEST) build-all -LE real_time --output-junit untimed.xml
+
+timed: all-builds
+	$(CTEST) build-all -L real_time --output-junit timed.xml
 
 # A timed test has no network, and Debian has no hls.js, Shaka Player or dash.js.
 players: test-packages
@@ -53,10 +47,10 @@ players: test-packages
 	cd build/web-players && npm ci --ignore-scripts --no-audit --prefer-offline
 
 quick: build-tests
-	$(CTEST) -j $(JOBS) --test-dir build -L virtual_time
+	$(CTEST) build -L virtual_time
 
 changed: build-tests players
-	JOBS=$(TIMED_JOBS) scripts/test-changed $(SINCE)
+	JOBS=$(JOBS) scripts/test-changed $(SINCE)
 
 fresh-machine:
 	@echo debootstrap | scripts/install-packages -

@@ -13,8 +13,6 @@ extern "C" const char* __tsan_default_suppressions() {
       "called_from_lib:libswscale.so\n"
       "called_from_lib:libx264.so\n"
       "called_from_lib:libzimg.so\n"
-      // Nor is spdlog, so the guard of its registry goes unseen as well.
-      "race:spdlog::details::registry::registry\n"
       // Threads that compile a regular expression write the same byte to std::ctype's cache.
       "race:std::__detail::_Scanner\n"
       // Asio orders this reference count with a fence, which the sanitizer does not model.

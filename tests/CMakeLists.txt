@@ -34,21 +34,20 @@ foreach(suite IN LISTS suites)
   math(EXPR cost "(${seconds}0) / ${shares}")
 
   set(label real_time)
-  set(cores 1)
+  set(cores 2)
   if(name IN_LIST untimed)
     set(label untimed)
-    set(cores 2)
   elseif(KVOD_SANITIZE OR name IN_LIST wide)
     # These keep time only with cores to spare. Wide claims must start first, since ctest gives
     # each core that comes free to any test that fits.
-    set(cores 4)
+    set(cores 8)
     set(cost 1000)
     set(shares 1)
   elseif(name STREQUAL "run")  # each test starts ten nodes or more
-    set(cores 4)
-    set(cost 2000)  # first, since beside other tests' ingests its nodes would refuse viewers
+    set(cores 8)
+    set(cost 2000)
   elseif(name IN_LIST live)
-    set(cores 2)
+    set(cores 4)
     set(cost 250)
   endif()
   kvod_end_to_end_test(${name} ${suite} LABEL ${label} CORES ${cores} COST ${cost} SHARES ${shares})

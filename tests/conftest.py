@@ -7,6 +7,8 @@ from harness import Cluster
 from known_films import Bench
 from shares import deal
 
+FOLDER = pytest.StashKey()
+
 
 def pytest_addoption(parser):
     parser.addoption("--share", default="1/1", metavar="K/N",
@@ -21,9 +23,23 @@ def pytest_collection_modifyitems(config, items):
     items[:] = [item for name, item in named.items() if name in mine]
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_protocol(item):
+    """A cluster takes 400 MB, so only a failure leaves its folder to be looked at."""
+    failures = item.session.testsfailed
+    yield
+    if item.session.testsfailed == failures and FOLDER in item.stash:
+        shutil.rmtree(item.stash[FOLDER], ignore_errors=True)
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    request.node.stash[FOLDER] = tmp_path
+    return tmp_path
+
+
 @pytest.hookimpl(trylast=True)
 def pytest_sessionfinish(session, exitstatus):
-    """A cluster takes 400 MB, so only a failure leaves its folders to be looked at."""
     if exitstatus == 0 and (folder := session.config.getoption("basetemp")):
         shutil.rmtree(folder, ignore_errors=True)
 

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include <cstdio>
 
 #include "base/core/error.h"
@@ -57,6 +59,7 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
+    spdlog::default_logger_raw();  // built before any thread starts, for ThreadSanitizer's sake
     return run(argc, argv);
   } catch (const std::exception& error) {
     kvod::os::log(std::string("kvod: ") + error.what() + '\n');
