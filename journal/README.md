@@ -112,6 +112,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Starting play inside a group of pictures](starting-inside-a-block.md)
 - [Players that cannot splice](players-that-cannot-splice.md)
 - [What a distant player has seen](what-a-distant-player-has-seen.md)
+- [Behind a proxy](behind-a-proxy.md)
 - [HLS from a box](hls-from-a-box.md)
 - [One MP4 for apps, and its protection](one-mp4-for-apps.md)
 - [Renditions](renditions.md)

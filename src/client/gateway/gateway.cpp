@@ -146,8 +146,9 @@ Links links(const cluster::Node& gateway, const auth::Keys& keys) {
   const std::string token =
       auth::Token::issue(keys, {SubscriberId{0}, auth::wall_now() + std::chrono::days(30)})
           .to_string();
-  const std::string site = fmt::format("{}://{}", gateway.certificate.empty() ? "http" : "https",
-                                       gateway.second_address().to_string());
+  const std::string own = fmt::format("{}://{}", gateway.certificate.empty() ? "http" : "https",
+                                      gateway.second_address().to_string());
+  const std::string& site = gateway.public_url.empty() ? own : gateway.public_url;
   return {fmt::format("{}/#token={}", site, token),
           fmt::format("{}/console#admin={}", site, auth::admin_password(keys)),
           fmt::format("rtsp://{}/TITLE?token={}", gateway.address.to_string(), token),

@@ -1,6 +1,7 @@
 #include "client/gateway/url.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/core.h>
 #include <uriparser/Uri.h>
 
 #include "client/settop/remote.h"
@@ -27,9 +28,30 @@ std::map<std::string, std::string> parameters_in(UriTextRangeA query) {
   return parameters;
 }
 
+// Browsers, players and proxies leave these bare in a path or a query, though RFC 3986 has no place
+// for them there.
+std::string with_bare_marks_escaped(std::string_view text) {
+  constexpr std::string_view kMarks = R"("<>[\]^`{|})";
+  const std::size_t slash = text.find('/');
+  const bool has_host = slash != text.npos && text.substr(slash).starts_with("//");
+  const std::size_t path = has_host ? text.find_first_of("/?", slash + 2) : slash;
+  std::string escaped(text.substr(0, path));
+  for (const char letter : text.substr(escaped.size())) {
+    const auto byte = static_cast<unsigned char>(letter);
+    const bool is_of_utf8 = byte >= 0x80 && byte <= 0xF4;
+    if (is_of_utf8 || kMarks.find(letter) != kMarks.npos) {
+      escaped += fmt::format("%{:02X}", byte);
+    } else {
+      escaped += letter;
+    }
+  }
+  return escaped;
+}
+
 }  // namespace
 
-std::optional<Url> Url::parse(std::string_view text) {
+std::optional<Url> Url::parse(std::string_view given) {
+  const std::string text = with_bare_marks_escaped(given);
   UriUriA uri;
   if (text.empty() ||
       uriParseSingleUriExA(&uri, text.data(), text.data() + text.size(), nullptr) != URI_SUCCESS) {

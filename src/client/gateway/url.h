@@ -14,8 +14,9 @@ struct Url {
   std::string path;  // begins with a slash
   std::map<std::string, std::string> query;
 
-  // Takes any bytes. Empty unless they are a URI reference (RFC 3986).
-  static std::optional<Url> parse(std::string_view text);
+  // Takes any bytes. Empty unless they are a URI reference (RFC 3986), but for marks
+  // such as [ and | that were left bare.
+  static std::optional<Url> parse(std::string_view given);
   std::string parameter(const std::string& name) const;  // empty if absent
 };
 

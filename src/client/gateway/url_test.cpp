@@ -28,6 +28,17 @@ TEST(Url, TheLastParameterEndsWithTheQuery) {
   EXPECT_EQ(Url::parse("/?skip=0#top").value().parameter("skip"), "0");
 }
 
+TEST(Url, TakesMarksThatBrowsersAndProxiesLeaveBare) {
+  const std::string marks = R"(Amélie["<>\]^`{|})";
+  const std::string target = "/" + marks + "%20?q=" + marks + "&token=a";
+  for (const std::string site : {"", "rtsp://[::1]:7554"}) {
+    const Url url = Url::parse(site + target).value();
+    EXPECT_EQ(url.path, "/" + marks + " ");
+    EXPECT_EQ(url.parameter("q"), marks);
+    EXPECT_EQ(url.parameter("token"), "a");
+  }
+}
+
 TEST(Url, RefusesWhatIsNoUrl) {
   for (const char* text : {"", "/film%2", "a:>", "rtsp://[", "/\xFF"}) {
     EXPECT_FALSE(Url::parse(text)) << text;

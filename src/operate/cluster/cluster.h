@@ -75,6 +75,9 @@ struct Node {
   // tokens. Turn it on for RTSP in a network of your own, or behind a proxy that ends TLS. See
   // journal/bug-tokens-cross-the-network-in-the-clear.md.
   bool clear_tokens = false;
+  // How a gateway's players reach its web site, such as "https://tv.example/films". It has no slash
+  // at its end, and is empty if the entry gives none.
+  std::string public_url;
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).

@@ -114,6 +114,24 @@ TEST_F(ClusterTest, AGatewayKeepsItsHubAndSendsRtspByUdpOnlyIfTold) {
   EXPECT_FALSE(gateways[1].rtsp_udp);
 }
 
+TEST_F(ClusterTest, APublicUrlIsAWebAddressWithAPlainPrefix) {
+  const auto kept = [&](std::string_view url) {
+    save(read(fmt::format(R"({}{}
+        access = [{{ id = 0, address = "10.0.2.1" }}]
+        gateway = [{{ id = 0, address = "10.0.3.1", public_url = "{}" }}])",
+                          kStore, kServer, url)));
+    return load(folder).all(Role::kGateway)[0].public_url;
+  };
+  EXPECT_EQ(kept("http://tv.example"), "http://tv.example");
+  EXPECT_EQ(kept("https://[2001:db8::1]:8443/a/b.c/"), "https://[2001:db8::1]:8443/a/b.c");
+  for (const char* url : {"", "tv.example", "rtsp://tv", "https://", "https://a@tv",
+                          "https://tv/a b", "https://tv/a?b", "https://tv//a", "https://tv/../a"}) {
+    EXPECT_THAT([&] { kept(url); },
+                testing::ThrowsMessage<UsageError>(testing::HasSubstr("public_url: must be")))
+        << url;
+  }
+}
+
 TEST_F(ClusterTest, NamesTheKeyAndTheRule) {
   const std::pair<std::string_view, std::string_view> cases[] = {
       {"[budgets]\nserver_stream = 5", "budgets.server_stream: unknown key"},

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <limits>
 #include <map>
+#include <regex>
 
 #include "base/config/table.h"
 #include "base/core/error.h"
@@ -101,6 +102,21 @@ Flash read_flash(Table table, const Node& node) {
   return flash;
 }
 
+// Its prefix needs no escapes, so it is the same in a URL and in a request's path.
+std::string read_public_url(Table& table) {
+  constexpr std::size_t kLongest = 256;
+  static const std::regex kForm(
+      R"((https?://(?:[-\w.]+|\[[\da-fA-F:.]+\])(?::\d{1,5})?(?:/(?!\.\.?(?:/|$))[-\w.~]+)*)/?)");
+  const std::string text = table.text("public_url");
+  std::smatch parts;
+  if (text.size() > kLongest || !std::regex_match(text, parts, kForm)) {
+    table.reject("public_url",
+                 "must be like https://tv.example or https://tv.example:8443/films, with only "
+                 "letters, digits and -._~ in each part of its path");
+  }
+  return parts.str(1);
+}
+
 Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   const NodeName name{facts.role, static_cast<std::uint32_t>(table.integer("id", 0, kMaxId))};
   const std::optional<Address> address = parse_address(table.text("address"), facts.default_port);
@@ -116,6 +132,7 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   if (facts.role == Role::kGateway) {
     node.rtsp_udp = table.boolean("rtsp_udp", node.rtsp_udp);
     node.clear_tokens = table.boolean("clear_tokens", node.clear_tokens);
+    if (table.has("public_url")) node.public_url = read_public_url(table);
   }
   if (facts.role == Role::kAccess && table.has("flash")) {
     node.flash = read_flash(table.table("flash"), node);

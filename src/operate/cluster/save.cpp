@@ -98,6 +98,7 @@ toml::table to_toml(const Cluster& cluster) {
     if (!node.hub.empty()) entry.insert("hub", node.hub);
     if (node.rtsp_udp) entry.insert("rtsp_udp", true);
     if (node.clear_tokens) entry.insert("clear_tokens", true);
+    if (!node.public_url.empty()) entry.insert("public_url", node.public_url);
     if (!node.rack.empty()) entry.insert("rack", node.rack);
     if (node.streams) entry.insert("streams", *node.streams);
     if (const auto& flash = node.flash) {

@@ -92,11 +92,6 @@ HttpStatus status_of(Outcome outcome) {
   }
 }
 
-std::string site_of(const Request& request, const Channel& channel) {
-  const bool has_tls = channel.is_encrypted() || request["X-Forwarded-Proto"] == "https";
-  return (has_tls ? "https://" : "http://") + std::string(request["Host"]);
-}
-
 std::string base64url(ByteView bytes) {
   return absl::WebSafeBase64Escape(std::string(bytes.begin(), bytes.end()));
 }
@@ -207,16 +202,17 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   const auto capacity =
       hls::Capacity::of(request["User-Agent"], services.cluster.budgets.bitrate_kbps);
   const bool is_dash = resource->kind == hls::Resource::Kind::kManifest;
-  const hls::Request asked{.resource = *resource,
-                           .start = cue->time,
-                           .starts_live = cue->is_live,
-                           .trim = url.parameter("trim") == "1" && !is_dash,
-                           .cmcd = cmcd_of(url, request),
-                           .capacity = capacity,
-                           .in_folder = in_folder,
-                           .resumed_at = resumed_at,
-                           .head_only = request.method() == boost::beast::http::verb::head,
-                           .site = is_dash ? site_of(request, channel) : ""};
+  const hls::Request asked{
+      .resource = *resource,
+      .start = cue->time,
+      .starts_live = cue->is_live,
+      .trim = url.parameter("trim") == "1" && !is_dash,
+      .cmcd = cmcd_of(url, request),
+      .capacity = capacity,
+      .in_folder = in_folder,
+      .resumed_at = resumed_at,
+      .head_only = request.method() == boost::beast::http::verb::head,
+      .site = is_dash ? site_of(request, last_hop_of(channel), services.node) : ""};
   if (asked.head_only && !services.hls.is_under_way(order.pass)) {
     co_return head_with_no_viewing(order, *resource, services);
   }

@@ -1,5 +1,6 @@
 #include "client/gateway/web/response.h"
 
+#include <absl/time/clock.h>
 #include <fmt/core.h>
 
 #include <boost/asio/use_awaitable.hpp>
@@ -19,9 +20,11 @@ std::string head_of(const Response& response, bool keep_alive) {
   const std::string phrase =
       reason_phrase(boost::beast::http::obsolete_reason(response.status), response.cause);
   std::string head = fmt::format(
-      "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nConnection: {}\r\n"
+      "HTTP/1.1 {} {}\r\nDate: {}\r\nContent-Type: {}\r\nConnection: {}\r\n"
       "Cache-Control: {}\r\nX-Content-Type-Options: nosniff\r\n",
-      static_cast<int>(response.status), phrase, response.type, keep_alive ? "keep-alive" : "close",
+      static_cast<int>(response.status), phrase,
+      absl::FormatTime("%a, %d %b %Y %H:%M:%S GMT", absl::Now(), absl::UTCTimeZone()),
+      response.type, keep_alive ? "keep-alive" : "close",
       response.immutable ? "max-age=31536000, immutable" : "no-store");
   // The answer to a HEAD need not know its length.
   if (length > 0 || !response.head_only) head += fmt::format("Content-Length: {}\r\n", length);
@@ -44,6 +47,11 @@ std::size_t all_at_once(const boost::system::error_code& failure, std::size_t /*
 Response Response::of(const nlohmann::json& json) {
   return {.type = "application/json; charset=utf-8",
           .text = json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+LastHop last_hop_of(const Channel& channel) {
+  if (channel.is_encrypted()) return LastHop::kEncrypted;
+  return channel.is_private() ? LastHop::kWithinMachine : LastHop::kClear;
 }
 
 asio::awaitable<void> send(Channel& channel, Response response, bool keep_alive) {

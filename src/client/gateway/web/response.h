@@ -6,6 +6,7 @@
 
 #include "base/core/bytes.h"
 #include "client/gateway/channel.h"
+#include "client/gateway/web/approach.h"
 
 namespace kvod::gateway::web {
 
@@ -32,6 +33,8 @@ struct Response {
             .cause = status == HttpStatus::ok ? "" : words};
   }
 };
+
+LastHop last_hop_of(const Channel& channel);
 
 boost::asio::awaitable<void> send(Channel& channel, Response response, bool keep_alive);
 

@@ -3,6 +3,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
@@ -29,6 +30,8 @@ constexpr Duration kTimeToAsk = 30s;
 constexpr Duration kTimeToAskInAPause = 10min;
 constexpr Duration kTimeToAnswer = 2min;
 constexpr std::size_t kMostBodyBytes = 1024;  // only a ClearKey request has any
+// A browser adds the cookies of the whole domain, though the gateway sets none.
+constexpr std::uint32_t kMostHeadBytes = 32 << 10;
 
 const std::map<std::string_view, std::string_view> kFiles{
 #include "site.inc"
@@ -60,15 +63,41 @@ asio::awaitable<Response> console(const Url& url, std::string_view authorization
   co_return co_await asio::co_spawn(services.errands, look, asio::use_awaitable);
 }
 
-// The page is refused too, so that it never sends the token of its link.
-const char* why_unfit_for_secrets(const Channel& channel, const Services& services) {
-  if (services.tls != nullptr && !channel.is_encrypted()) return "Use https:// here.";
-  return services.takes_tokens_by(channel) ? nullptr : Services::kNeedsTls;
+bool is_a_route(const Url& url) {
+  constexpr std::array kOthers{"/health", "/troubles", "/metrics", "/poster"};
+  return is_for_apps(url) || url.path.starts_with("/api/") || kPages.contains(url.path) ||
+         kFiles.contains(url.path) || std::ranges::count(kOthers, url.path) > 0;
 }
 
-asio::awaitable<Response> route(const Request& request, Channel& channel,
-                                const Services& services) {
-  const auto url = Url::parse(request.target());
+// A proxy may have taken the prefix off already, and the prefix may be a route's own first word.
+std::optional<Url> url_of(const Request& request, const Services& services) {
+  std::optional<Url> url = Url::parse(request.target());
+  const std::string_view prefix = prefix_of(services.node);
+  if (url && url->path.starts_with(prefix)) {
+    if (Url rest{url->path.substr(prefix.size())}; is_a_route(rest)) url->path = rest.path;
+  }
+  return url;
+}
+
+// The page is refused too, so that it never sends the token of its link.
+const char* why_unfit_for_secrets(const Request& request, const Channel& channel,
+                                  const Services& services) {
+  if (services.tls != nullptr && !channel.is_encrypted()) return "Use https:// here.";
+  const Exposure exposure = exposure_of(request, last_hop_of(channel), services.node);
+  if (exposure == Exposure::kNone) return nullptr;
+  if (!services.node.clear_tokens) {
+    return exposure == Exposure::kOnLastHop
+               ? Services::kNeedsTls
+               : "this seems to come through a proxy, which must end TLS and send "
+                 "X-Forwarded-Proto: https, unless the gateway's entry has clear_tokens = true";
+  }
+  return auth::is_admin(services.keys.get(), request[http::field::authorization])
+             ? "Without TLS all the way, the admin password is taken only from this machine."
+             : nullptr;
+}
+
+asio::awaitable<Response> route(const std::optional<Url>& url, const Request& request,
+                                Channel& channel, const Services& services) {
   const std::string_view authorization = request[http::field::authorization];
   if (!url) co_return say(http::status::bad_request, "malformed URL");
   const bool is_hls = is_for_apps(*url);
@@ -90,14 +119,10 @@ asio::awaitable<Response> route(const Request& request, Channel& channel,
     co_return say(http::status::ok, answer.dump());
   }
   if (url->path == "/metrics") co_return say(http::status::ok, metrics(services));
-  if (const char* why = why_unfit_for_secrets(channel, services)) {
+  if (const char* why = why_unfit_for_secrets(request, channel, services)) {
     Response refusal = say(http::status::forbidden, why);
     refusal.for_any_site = is_hls;
     co_return refusal;
-  }
-  if (!channel.is_private() && auth::is_admin(services.keys.get(), authorization)) {
-    co_return say(http::status::forbidden,
-                  "Without a certificate, the admin password is taken only from this machine.");
   }
 
   if (is_hls) {
@@ -120,6 +145,30 @@ bool is_malformed(const boost::system::error_code& failure) {
          failure.category() == make_error_code(http::error::end_of_stream).category();
 }
 
+// Empty if the connection is to end.
+asio::awaitable<std::optional<Request>> read_request(Channel& channel,
+                                                     boost::beast::flat_buffer& input) {
+  constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
+  http::request_parser<Request::body_type> parser;
+  parser.header_limit(kMostHeadBytes);
+  parser.body_limit(kMostBodyBytes);
+  boost::system::error_code failure;
+  auto noting_failure = asio::redirect_error(asio::use_awaitable, failure);
+  co_await http::async_read_header(channel, input, parser, noting_failure);
+  if (!failure && !parser.is_done()) {
+    if (parser.get().version() >= 11 &&
+        boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
+      co_await asio::async_write(channel, asio::buffer(kContinue), asio::use_awaitable);
+    }
+    co_await http::async_read(channel, input, parser, noting_failure);
+  }
+  if (is_malformed(failure)) {
+    co_await send(channel, say(http::status::bad_request, failure.message()), false);
+  }
+  if (failure) co_return std::nullopt;
+  co_return parser.release();
+}
+
 }  // namespace
 
 asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& services) {
@@ -127,24 +176,18 @@ asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& se
   if (services.tls != nullptr) co_await channel->offer_tls(*services.tls);
   boost::beast::flat_buffer input;
   for (bool keep_alive = true; keep_alive;) {
-    http::request_parser<Request::body_type> parser;
-    parser.body_limit(kMostBodyBytes);
-    Request& request = parser.get();
-    boost::system::error_code failure;
-    co_await http::async_read(*channel, input, parser,
-                              asio::redirect_error(asio::use_awaitable, failure));
-    if (is_malformed(failure)) {
-      co_await send(*channel, say(http::status::bad_request, failure.message()), false);
-    }
-    if (failure) co_return;
+    std::optional<Request> next = co_await read_request(*channel, input);
+    if (!next) co_return;
+    Request& request = *next;
     channel->close_after(kTimeToAnswer);
     co_await channel->take_turn();
-    if (boost::beast::websocket::is_upgrade(request) && request.target() == "/api/play" &&
-        why_unfit_for_secrets(*channel, services) == nullptr) {
+    const std::optional<Url> url = url_of(request, services);
+    if (boost::beast::websocket::is_upgrade(request) && url && url->path == "/api/play" &&
+        why_unfit_for_secrets(request, *channel, services) == nullptr) {
       co_return co_await serve_player(channel, std::move(request), services);
     }
     keep_alive = request.keep_alive();
-    Response response = co_await route(request, *channel, services);
+    Response response = co_await route(url, request, *channel, services);
     response.head_only = request.method() == http::verb::head;
     // A player may pause in the middle of a segment, and would not ask for the rest again.
     response.film.empty() ? channel->close_after(kTimeToAnswer) : channel->keep_open();

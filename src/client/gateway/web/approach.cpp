@@ -1,0 +1,97 @@
+#include "client/gateway/web/approach.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
+#include <algorithm>
+#include <array>
+
+namespace kvod::gateway::web {
+namespace {
+
+constexpr std::array kProxyHeaders{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host",
+                                   "X-Real-IP"};
+
+std::string trimmed(const std::string& text) {
+  return std::string(
+      absl::StripPrefix(absl::StripSuffix(absl::StripAsciiWhitespace(text), "\""), "\""));
+}
+
+// The items of a header that each proxy adds to, from the player's end on.
+std::vector<std::string> items_of(const RequestHead& request, const std::string& header) {
+  std::vector<std::string> items;
+  for (auto [line, end] = request.equal_range(header); line != end; ++line) {
+    const std::string text(line->value());
+    for (const auto item : absl::StrSplit(text, absl::ByAnyChar(",;"), absl::SkipWhitespace())) {
+      items.push_back(trimmed(std::string(item)));
+    }
+  }
+  return items;
+}
+
+// What proxies say of `fact`, by X-Forwarded-FACT and then by RFC 7239.
+std::vector<std::string> forwarded(const RequestHead& request, const std::string& fact) {
+  std::vector<std::string> said = items_of(request, "X-Forwarded-" + fact);
+  for (const std::string& item : items_of(request, "Forwarded")) {
+    if (absl::AsciiStrToLower(item).starts_with(fact + '=')) {
+      said.push_back(trimmed(item.substr(fact.size() + 1)));
+    }
+  }
+  return said;
+}
+
+bool is_secure_scheme(const std::string& scheme) {
+  const std::string lower = absl::AsciiStrToLower(scheme);
+  return lower == "https" || lower == "wss";
+}
+
+// A name with no dot, like localhost, is no public one. A tunnel's own port may follow it.
+bool may_be_this_machine(std::string_view authority, const cluster::Node& gateway) {
+  if (authority.starts_with('[')) return authority.starts_with("[::1]");
+  const std::string_view host = authority.substr(0, authority.find_first_of(":/"));
+  if (const auto address = cluster::parse_address(host, 1)) {
+    return address->ip >> 24 == 127 || address->ip == gateway.address.ip;
+  }
+  return host.find('.') == std::string_view::npos;
+}
+
+// Left to its defaults, nginx adds no header and rewrites Host, but it asks by HTTP/1.0.
+bool may_be_proxied(const RequestHead& request, const cluster::Node& gateway) {
+  constexpr std::string_view kPlain = "http://";
+  const std::string_view url = gateway.public_url;
+  return request.version() < 11 || !may_be_this_machine(request["Host"], gateway) ||
+         std::ranges::any_of(
+             kProxyHeaders, [&](auto name) { return request.count(name) > 0; }) ||
+         (url.starts_with(kPlain) && !may_be_this_machine(url.substr(kPlain.size()), gateway));
+}
+
+}  // namespace
+
+Exposure exposure_of(const RequestHead& request, LastHop hop, const cluster::Node& gateway) {
+  if (hop == LastHop::kClear) return Exposure::kOnLastHop;
+  const std::vector<std::string> schemes = forwarded(request, "proto");
+  const bool is_private = schemes.empty()
+                              ? hop == LastHop::kEncrypted || !may_be_proxied(request, gateway)
+                              : std::ranges::all_of(schemes, is_secure_scheme);
+  return is_private ? Exposure::kNone : Exposure::kBeforeProxy;
+}
+
+// Whoever sends false headers misleads only himself, since no answer with a URL may be cached.
+std::string site_of(const RequestHead& request, LastHop hop, const cluster::Node& gateway) {
+  if (!gateway.public_url.empty()) return gateway.public_url;
+  const auto first = [&](const std::string& fact, std::string_view otherwise) {
+    const std::vector<std::string> said = forwarded(request, fact);
+    return said.empty() ? std::string(otherwise) : said.front();
+  };
+  const bool has_tls = is_secure_scheme(first("proto", hop == LastHop::kEncrypted ? "https" : ""));
+  return (has_tls ? "https://" : "http://") + first("host", request["Host"]) +
+         std::string(absl::StripSuffix(first("prefix", ""), "/"));
+}
+
+std::string_view prefix_of(const cluster::Node& gateway) {
+  const std::string_view url = gateway.public_url;
+  return url.substr(std::min(url.find('/', url.find("//") + 2), url.size()));
+}
+
+}  // namespace kvod::gateway::web
