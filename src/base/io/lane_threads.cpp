@@ -1,7 +1,5 @@
 #include "base/io/lane_threads.h"
 
-#include <sched.h>
-
 #include <thread>
 
 #include "base/io/lane_port.h"
@@ -62,11 +60,5 @@ void LaneThreads::stop() {
 }
 
 void LaneThreads::post(std::size_t lane, Task task) { lanes_[lane]->loop.post(std::move(task)); }
-
-std::size_t count_cores() {
-  cpu_set_t cores;
-  os::checked(sched_getaffinity(0, sizeof cores, &cores), "count the processors");
-  return CPU_COUNT(&cores);
-}
 
 }  // namespace kvod::io

@@ -38,7 +38,4 @@ class LaneThreads final : public wire::Lanes {
   std::vector<std::unique_ptr<Lane>> lanes_;
 };
 
-// Those that this process may run on.
-std::size_t count_cores();
-
 }  // namespace kvod::io

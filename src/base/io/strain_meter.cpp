@@ -18,7 +18,7 @@ double wait_among_strangers(double wait) { return std::max(0.0, 2 * wait - 1); }
 
 }  // namespace
 
-double StrainMeter::read(Time now, Threads threads, std::size_t cores, double cores_used) {
+double StrainMeter::read(Time now, Threads threads, double cores, double cores_used) {
   // A process that hardly runs would wait as long with less to do.
   constexpr int kMostWaitsPerRun = 5;
   // On shared cores, waiting hardly grows until they are nearly full. A thread that waits for a
@@ -36,7 +36,7 @@ double StrainMeter::read(Time now, Threads threads, std::size_t cores, double co
   }
   const Seconds elapsed = to_seconds(now - std::exchange(read_at_, now));
   // Threads that take turns on few cores can fill them, and yet seldom wait for each other.
-  double most = to_seconds(in_all) / elapsed / static_cast<double>(cores);
+  double most = to_seconds(in_all) / elapsed / cores;
   const bool among_strangers =
       to_seconds(in_all) < kLittleWork * elapsed && cores_used < kMostlyStrangers;
   for (const auto& [running, waiting] : spent) {

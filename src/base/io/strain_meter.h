@@ -10,9 +10,9 @@ class StrainMeter {
  public:
   using Threads = std::map<std::string, os::ThreadTimes>;
 
-  // Since the last call. `cores`: how many the process may run on. `cores_used`: the share of them
+  // Since the last call. `cores`: how many the process may fill. `cores_used`: the share of them
   // that its whole cluster fills.
-  double read(Time now, Threads threads, std::size_t cores, double cores_used);
+  double read(Time now, Threads threads, double cores, double cores_used);
 
  private:
   Threads last_;

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/io/lane_threads.h"
+#include "base/os/resources.h"
 #include "base/os/thread_times.h"
 #include "base/os/write_error.h"
 #include "lab/emulator/node_link.h"
@@ -163,7 +164,7 @@ class TestBench final : public daemon::Harness {
                     {"merges_failed", since_last("/policy/merges_failed", count)},
                     {"cpu_s", since_last("/cpu_s", 0.0)},
                     {"busiest_thread_s", take_longest_run()},
-                    {"cores", io::count_cores()},
+                    {"cores", os::count_processors()},
                     {"flash_read_s", since_last("/flash/read_s", 0.0)},
                     {"flash_written_s", since_last("/flash/written_s", 0.0)},
                     {"merge_s", std::exchange(merge_times_, {})},

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/io/lane_threads.h"
+#include "base/os/resources.h"
 #include "lab/hosts/films.h"
 #include "lab/hosts/run_clock.h"
 #include "lab/hosts/tool.h"
@@ -101,7 +102,7 @@ bool should_reserve(const Scenario& scenario, const cluster::Budgets& budgets) {
   const int nodes = scenario.cluster.access_nodes;
   const double pools = scenario.cluster.servers * kServersPool *
                        bytes_per_s(budgets.kbps_of(cluster::Role::kServer));
-  const std::size_t memory = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const std::size_t memory = os::allowed_memory_bytes();
   return scenario.viewers() * budgets.bitrate_kbps / nodes > kFastKbps &&
          nodes * budgets.synch_buffer_bytes() + pools < 0.7 * memory;
 }
@@ -121,7 +122,7 @@ bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,
   const Audience audience(scenario, ranked_catalog(scenario, cluster));
   preload_flash(audience, cluster);
   history::Facts facts = facts_of_run(scenario, cluster, audience.catalog());
-  facts.cores = io::count_cores();
+  facts.cores = os::count_processors();
   history::begin_run(options.out, facts);
   return Run(scenario, options, nodes).play();
 }

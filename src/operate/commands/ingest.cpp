@@ -9,6 +9,7 @@
 
 #include "base/core/error.h"
 #include "base/os/apart.h"
+#include "base/os/resources.h"
 #include "base/os/write_error.h"
 #include "film/ingest/batch.h"
 #include "film/ingest/plan/ladder.h"
@@ -39,7 +40,7 @@ struct IngestOptions {
   std::optional<Seconds> longest_group;
   ingest::Choices choices;
   std::optional<store::Ladder> ladder;
-  unsigned jobs = std::max(2U, std::thread::hardware_concurrency() / 8);
+  unsigned jobs = std::max<unsigned>(2, os::count_cores() / 8);
 };
 
 const char* name_of(ingest::Work work) {

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/os/entropy.h"
+#include "base/os/resources.h"
 #include "operate/daemon/admin_server.h"
 #include "protocol/transport/send/lane_set.h"
 
@@ -56,10 +57,11 @@ std::unique_ptr<io::BlockPool> make_pool(const cluster::Cluster& cluster,
 
 // The head needs a core too.
 std::size_t count_lanes(const cluster::Cluster& cluster, Role role) {
+  static const std::size_t cores = os::count_cores();  // every caller must get the same number
   const cluster::Budgets& budgets = cluster.budgets;
   const Rate budget = from_streams(budgets.kbps_of(role) / budgets.bitrate_kbps);
   return cluster.lanes.value_or(
-      std::min(transport::lanes_for(budget, budgets.bitrate_kbps), io::count_cores() - 1));
+      std::min(transport::lanes_for(budget, budgets.bitrate_kbps), cores - 1));
 }
 
 io::UdpOptions udp_options(const cluster::Cluster& cluster, const cluster::Node& node,
@@ -130,7 +132,7 @@ void Shell::run(Service& service) {
   os::ThreadClocks clocks;
   io::Timer weigh(loop_, [&](Time now) {
     service.note_strain(now,
-                        strain_.read(now, clocks.read(now), io::count_cores(), cores_.share()));
+                        strain_.read(now, clocks.read(now), os::allowed_cores(), cores_.share()));
     weigh.set(now + kWeighEvery);
   });
   weigh.set(started_);
@@ -138,7 +140,7 @@ void Shell::run(Service& service) {
   os::SiblingClocks siblings{
       {"server", "access", "store", "gateway", "recorder", "relay", "boxes", "crowd"}};
   io::Timer weigh_cores(loop_, [&](Time now) {
-    service.note_cores_used(cores_.read(now, siblings.read(), io::count_cores()));
+    service.note_cores_used(cores_.read(now, siblings.read(), os::count_processors()));
     weigh_cores.set(now + kWeighCoresEvery);
   });
   weigh_cores.set(started_);

@@ -7,6 +7,7 @@
 #include "base/io/interfaces.h"
 #include "base/io/socket.h"
 #include "base/os/descriptor.h"
+#include "base/os/resources.h"
 #include "base/tls/certificate.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/doctor.h"
@@ -63,10 +64,11 @@ Finding check_open_files(const Cluster& cluster, const std::vector<Node>& local)
 Finding check_memory(const Cluster& cluster, std::size_t access_nodes) {
   const double film = cluster.budgets.synch_buffer_s * bytes_per_s(cluster.budgets.bitrate_kbps);
   const double needed = access_nodes * (1.1 * film + kGiB / 4);
-  const double present = static_cast<double>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-  return {"memory", "budgets.synch_buffer_s", present >= needed ? Verdict::kOk : Verdict::kFailure,
-          fmt::format("full synch buffers need {:.1f} GiB, and this machine has {:.1f}",
-                      needed / kGiB, present / kGiB)};
+  const auto present = static_cast<double>(os::allowed_memory_bytes());
+  return {
+      "memory", "budgets.synch_buffer_s", present >= needed ? Verdict::kOk : Verdict::kFailure,
+      fmt::format("full synch buffers need {:.1f} GiB, and this machine or container has {:.1f}",
+                  needed / kGiB, present / kGiB)};
 }
 
 Finding check_etcd() {

@@ -1,7 +1,6 @@
 #include "service/store/member/etcd_process.h"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -14,6 +13,7 @@
 
 #include "base/core/error.h"
 #include "base/os/log.h"
+#include "base/os/resources.h"
 #include "base/os/spawn.h"
 #include "service/store/etcd/requests.h"
 
@@ -85,11 +85,9 @@ std::function<void(std::string)> etcd_line_logger() {
 }
 
 // Go's collector takes every core that it is allowed, whoever else needs them.
-int cores_for_etcd() {
-  constexpr int kMostCores = 4;
-  cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return kMostCores;
-  return std::min(CPU_COUNT(&allowed), kMostCores);
+std::size_t cores_for_etcd() {
+  constexpr std::size_t kMostCores = 4;
+  return std::min(os::count_cores(), kMostCores);
 }
 
 pid_t spawn(const std::vector<std::string>& arguments, int output = STDOUT_FILENO) {
