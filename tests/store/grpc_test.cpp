@@ -100,6 +100,15 @@ TEST_F(Grpc, CarriesMoreThanItsWindowsOnOneConnection) {
   EXPECT_TRUE(client.read("big").value().value == value);
 }
 
+// etcd refuses the first, and its gRPC library the second.
+TEST_F(Grpc, TakesARequestThatIsTooLargeForARefusal) {
+  for (const std::size_t bytes : {kMaxRequestBytes + 1, 2 * kMaxRequestBytes}) {
+    const auto write = [&] { client.commit({put("big", std::string(bytes, 'x'))}); };
+    EXPECT_THAT(write, testing::ThrowsMessage<Error>(testing::StartsWith("the store refused")));
+  }
+  EXPECT_FALSE(client.read("big"));
+}
+
 TEST_F(Grpc, TellsARefusalFromSilenceAndGoesOnAfterEither) {
   const std::int64_t old = client.commit({put("key", "old")}).revision;
   client.call("/v3/kv/compaction", {{"revision", client.commit({put("key", "new")}).revision}});

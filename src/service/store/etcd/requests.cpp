@@ -83,7 +83,9 @@ void throw_refusal(unsigned http_status, std::string_view body) {
 
 void throw_refusal_by_code(int grpc_code, std::string_view reason) {
   if (reason.ends_with("has been compacted")) throw Compacted("the store refused: {}", reason);
-  if (grpc_code == kInvalidArgument || grpc_code == kOutOfRange) {
+  // Its code is also that of a member that is only busy.
+  const bool is_too_large = reason.find("message larger than max") != std::string_view::npos;
+  if (grpc_code == kInvalidArgument || grpc_code == kOutOfRange || is_too_large) {
     throw Error("the store refused: {}", reason);
   }
   throw Unanswered("{}", reason);
