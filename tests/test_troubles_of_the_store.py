@@ -45,6 +45,24 @@ def test_a_member_whose_disk_is_full(cluster):
     cluster.wait_until_healthy()
 
 
+def test_members_whose_disks_are_all_full(cluster):
+    folders = {member: cluster.folder / member.replace(":", "-") for member in MEMBERS}
+    for member in MEMBERS:
+        cluster.signal(member, signal.SIGSTOP)
+    for member, folder in folders.items():
+        cluster.run("mount", "-t", "tmpfs", "-o", "size=20m", "none", folder)
+        cluster.signal(member)
+    wait_until(lambda: all(cluster.trouble(member, "member_disk_full") for member in MEMBERS))
+    guards = [cluster.pid(member) for member in MEMBERS]
+    wait_until(lambda: any("disk is full: etcd keeps failing" in log.read_text()
+                           for log in cluster.folder.rglob("store-*.log")))
+    assert [cluster.pid(member) for member in MEMBERS] == guards
+    assert "empty folder, or" not in cluster.kvod("status", expect=1).stdout
+    for folder in folders.values():
+        cluster.run("mount", "-o", "remount,size=800m", folder)
+    wait_until(lambda: all(cluster.status(member)["healthy"] for member in MEMBERS))
+
+
 def test_a_member_that_is_down(cluster):
     def faulty():
         return [cluster.metric("server:1", "store_member_faulty", member) for member in MEMBERS]

@@ -288,17 +288,11 @@ def test_forget_does_not_count_a_members_wrong_clock_twice(cluster, tmp_path, mo
     assert "do not agree on the date" in refusal
 
 
-class Misdated(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(raises=Misdated, strict=True, reason="either of two clocks may be wrong")
 def test_a_block_is_not_dated_by_a_members_wrong_clock(cluster, tmp_path, monkeypatch):
     with on_a_member_a_day_ahead_while_another_is_down(cluster, tmp_path, monkeypatch):
         cluster.kvod("subscriber", "block", 131)
     since = cluster.json("subscriber", "show", 131)["blocked_since"]
-    if datetime.fromisoformat(since).timestamp() > time.time() + 600:
-        raise Misdated
+    assert datetime.fromisoformat(since).timestamp() <= time.time() + 600
 
 
 class SilentTooLong(AssertionError):

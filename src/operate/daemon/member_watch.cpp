@@ -34,7 +34,8 @@ void MemberWatch::keep_asking(const std::stop_token& stop, store::StoreConfig co
       const std::vector<store::MemberHealth> members = store::find_members(config);
       const std::lock_guard lock(mutex_);
       for (std::size_t id = 0; id < members.size(); ++id) {
-        faulty_.at(id) = !store::troubles_of(members, id).empty();
+        faulty_.at(id) = std::ranges::count(store::troubles_of(members, id), Trouble::Grade::kFault,
+                                            &Trouble::grade) > 0;
       }
     } catch (const std::exception& error) {
       spdlog::warn("cannot ask the store's members how they are: {}", error.what());

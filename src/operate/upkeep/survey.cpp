@@ -23,8 +23,9 @@ Json status_of(const cluster::Cluster& cluster, const std::vector<store::MemberH
   const store::MemberHealth& member = members[index];
   Json status{{"healthy", true}, {"sound", member.is_sound()}, {"troubles", Json::array()}};
   for (const Trouble& trouble : store::troubles_of(members, index)) {
-    status["troubles"].push_back(
-        {{"kind", trouble.kind}, {"sentence", trouble.sentence}, {"fault", true}});
+    status["troubles"].push_back({{"kind", trouble.kind},
+                                  {"sentence", trouble.sentence},
+                                  {"fault", trouble.grade == Trouble::Grade::kFault}});
   }
   if (const Address listed = cluster.node(node.name).address; listed != node.address) {
     const std::string sentence = fmt::format(

@@ -19,8 +19,12 @@ using ClockOffset = Duration;
 std::optional<ClockOffset> agree_on_offset(std::span<const std::optional<ClockOffset>> members,
                                            std::optional<ClockOffset> own);
 
-// Whether this machine's clock may stand in for a member's. It may itself be another member's, and
-// so count twice.
+// What stands in for an absent member's clock beside two others. The date that their guards last
+// agreed on, while they heard it, outranks this machine's clock, which may be one of the two.
+ClockOffset stand_in_for_a_member(std::span<const std::optional<ClockOffset>> remembered,
+                                  ClockOffset own);
+
+// Whether anything may stand in for a member's clock.
 enum class OwnClock : std::uint8_t { kVotes, kIgnored };
 
 // The date by the members' clocks, which it asks from a thread of its own. While they are out of
@@ -33,6 +37,8 @@ class AgreedClock {
 
   // `now` is by the steady clock. It may be called from any thread.
   std::optional<Date> date(Time now) const;
+  // A guard's answer at kPath: the date by its machine's clock, and by this one if it has any.
+  std::string tell() const;
 
  private:
   void keep_asking(const std::stop_token& stop, const StoreConfig& config, OwnClock own_clock);

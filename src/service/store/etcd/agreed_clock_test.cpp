@@ -29,5 +29,13 @@ TEST(AgreedClock, WhileMembersAreYetToBeAskedOnlyTwoThatAgreeDecide) {
   EXPECT_EQ(agree({1000h, 2ms, 3ms}, 1000h), 3ms);
 }
 
+TEST(AgreedClock, WhatTheGuardsRememberOutranksThisMachinesClockUnlessTheyDiffer) {
+  using Remembered = std::vector<std::optional<ClockOffset>>;
+  EXPECT_EQ(stand_in_for_a_member(Remembered{1ms, std::nullopt, 2ms}, 1000h), 1ms);
+  EXPECT_EQ(stand_in_for_a_member(Remembered{std::nullopt, std::nullopt, 2ms}, 1000h), 2ms);
+  EXPECT_EQ(stand_in_for_a_member(Remembered{-1000h, std::nullopt, 2ms}, 3ms), 3ms);
+  EXPECT_EQ(stand_in_for_a_member(Remembered(3), 3ms), 3ms);
+}
+
 }  // namespace
 }  // namespace kvod::store

@@ -24,7 +24,7 @@ void from_json(const Json& json, Placement& placement) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GuardReport, data, waits_for, log_entries,
                                                 compaction_s, compactions_waiting, placement,
                                                 database, is_copy, witnessed, takes_a_previous_key,
-                                                stalled, out_of_reach)
+                                                stalled, out_of_reach, room_bytes)
 
 std::string GuardReport::to_json() const { return Json(*this).dump(); }
 

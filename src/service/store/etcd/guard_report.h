@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <nlohmann/json_fwd.hpp>
 #include <stop_token>
 #include <string>
@@ -26,6 +27,8 @@ struct GuardReport {
   static constexpr const char* kPlacementPath = "/v1/placement";  // takes a newer one
   static constexpr const char* kDoubtPath = "/v1/doubt";          // brings the next check forward
 
+  static constexpr std::uint64_t kRoomForALogFile = 64'000'000;  // which etcd reserves at once
+
   Data data = Data::kUnchecked;
   std::string waits_for;          // why etcd has not started, unless it has
   std::uint64_t log_entries = 0;  // on its disk before etcd started
@@ -38,6 +41,7 @@ struct GuardReport {
   bool takes_a_previous_key = false;
   bool stalled = false;                   // its etcd runs, but applies no writes
   std::vector<std::size_t> out_of_reach;  // members whose guard or etcd has long not answered it
+  std::uint64_t room_bytes = std::numeric_limits<std::uint64_t>::max();  // free on its disk
 
   std::string to_json() const;
 };

@@ -66,6 +66,10 @@ std::string why_not_serving(const MemberHealth& member, const GuardReport& guard
   if (member.answers && guard.stalled) {
     return "it applies no writes: its disk hangs, or its database is damaged, or it has no quorum";
   }
+  if (member.answers && guard.is_copy) {
+    return "its database is a copy of another member's, so it is not used until it has matched the "
+           "third member's too: if that is down, start it";
+  }
   if (member.answers) return "not in use until its database has matched another member's";
   if (guard.waits_for.empty()) return "starting, or without a quorum";
   return fmt::format("waits with {}: {}",
@@ -85,6 +89,37 @@ std::optional<std::size_t> cut_off_from(const std::vector<MemberHealth>& members
     if (misses(index, other) && misses(other, index)) return other;
   }
   return std::nullopt;
+}
+
+// Members' disks of one size fill together, so the notice comes while there is time to act.
+Troubles troubles_of_its_disk(const MemberHealth& member) {
+  constexpr std::uint64_t kSpareLogFiles = 4;
+  const std::uint64_t room = member.guard->room_bytes;
+  if (room >= member.database_bytes + kSpareLogFiles * GuardReport::kRoomForALogFile) return {};
+  const bool is_full = room < GuardReport::kRoomForALogFile;
+  return {{is_full ? "member_disk_full" : "member_disk_filling",
+           fmt::format("its disk is {}, with {} MB free: make room for twice its data, and 256 MB "
+                       "more",
+                       is_full ? "full" : "filling up", room / 1'000'000),
+           is_full ? Trouble::Grade::kFault : Trouble::Grade::kNotice}};
+}
+
+Troubles troubles_in_serving(const std::vector<MemberHealth>& members, std::size_t index) {
+  const MemberHealth& member = members[index];
+  if (!member.serves()) return {{"member_not_serving", why_not_serving(member, *member.guard)}};
+  if (const std::optional<std::size_t> other = cut_off_from(members, index)) {
+    return {{"member_cut_off",
+             fmt::format("it and store:{} cannot reach each other, so the store stops if the third "
+                         "member fails. Check the network and the firewalls between them",
+                         *other)}};
+  }
+  const GuardReport& guard = *member.guard;
+  if (guard.compactions_waiting == 0 && guard.compaction_s < kLongestCompaction) return {};
+  return {
+      {"compaction_behind",
+       fmt::format("compaction does not keep up: it takes {:.0f} s, with {} waiting, so old values "
+                   "pile up. Give the member more CPU or a faster disk",
+                   guard.compaction_s, guard.compactions_waiting)}};
 }
 
 }  // namespace
@@ -131,20 +166,7 @@ std::optional<std::size_t> find_leader(const StoreConfig& config) {
 Troubles troubles_of(const std::vector<MemberHealth>& members, std::size_t index) {
   const MemberHealth& member = members[index];
   if (!member.guard) return {{"member_down", advice_for_the_absent(members)}};
-  if (!member.serves()) return {{"member_not_serving", why_not_serving(member, *member.guard)}};
-  if (const std::optional<std::size_t> other = cut_off_from(members, index)) {
-    return {{"member_cut_off",
-             fmt::format("it and store:{} cannot reach each other, so the store stops if the third "
-                         "member fails. Check the network and the firewalls between them",
-                         *other)}};
-  }
-  const GuardReport& guard = *member.guard;
-  if (guard.compactions_waiting == 0 && guard.compaction_s < kLongestCompaction) return {};
-  return {
-      {"compaction_behind",
-       fmt::format("compaction does not keep up: it takes {:.0f} s, with {} waiting, so old values "
-                   "pile up. Give the member more CPU or a faster disk",
-                   guard.compaction_s, guard.compactions_waiting)}};
+  return joined({troubles_of_its_disk(member), troubles_in_serving(members, index)});
 }
 
 }  // namespace kvod::store

@@ -26,6 +26,19 @@ TEST(Health, SaysWhenCompactionDoesNotKeepUp) {
   EXPECT_THAT(said_of_first({serving(446)}), HasSubstr("446 s"));
 }
 
+TEST(Health, GivesNoticeOfADiskThatFillsAndFailsOnceItIsFull) {
+  MemberHealth member = serving();
+  member.database_bytes = 1'000'000'000;
+  member.guard->room_bytes = 2'000'000'000;
+  EXPECT_EQ(said_of_first({member}), "");
+  member.guard->room_bytes = 1'000'000'000;
+  EXPECT_THAT(said_of_first({member}), HasSubstr("filling up, with 1000 MB free"));
+  EXPECT_EQ(troubles_of({member}, 0).at(0).grade, Trouble::Grade::kNotice);
+  member.guard->room_bytes = 0;
+  EXPECT_THAT(said_of_first({member}), HasSubstr("disk is full"));
+  EXPECT_EQ(troubles_of({member}, 0).at(0).grade, Trouble::Grade::kFault);
+}
+
 TEST(Health, AdvisesAnEmptyFolderOnlyWhileBothOthersHaveTheirLogs) {
   const MemberHealth off;
   const MemberHealth with_log{.guard = GuardReport{.waits_for = "a member", .log_entries = 9}};

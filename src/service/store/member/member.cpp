@@ -27,7 +27,8 @@ constexpr int kFailuresForDamage = 3;  // in a row, each within kHealthyLife of 
 constexpr Duration kHealthyLife = 60s;
 constexpr int kFailuresIfStuck = 2;  // from its start; each takes long to find
 constexpr Duration kPatienceIfStuck = 10s;
-constexpr std::uintmax_t kRoomToStart = 64'000'000;  // etcd first reserves its log's next file
+constexpr Duration kRestIfFull = 1s;
+constexpr std::string_view kDiskIsFull = "its disk is full";
 
 std::uint64_t draw_ticket() { return os::fresh_seed() | 1; }  // 0 stands for none
 
@@ -44,33 +45,55 @@ class Guard {
 
   void run() {
     while (!stop_.stop_requested()) {
-      if (etcd_ && etcd_->stop()) etcd_.reset();
-      tail_ = read_log_tail(folder_.data());
-      if (tail_.log.has_had_leader()) roll_call_.belong_to(tail_.log.cluster);
-      standing_ = {.ticket = draw_ticket(),
-                   .log = tail_.log,
-                   .failing = damaged_ || etcd_ || failures_ >= kFailuresForDamage,
-                   .seated = !found_no_seat_ && !folder_.has_moved(),
-                   .seal = tail_.seal(),
-                   .false_starts = false_starts_};
-      const std::optional<Move> move = await_turn();
-      if (!move || !prepare(*move)) continue;
-      spdlog::info("store: starting etcd: {}", move->reason);
-      last_obstacle_.clear();
-      rejoining_failed_ = false;
-      failing_since_ = kNever;
-      roll_call_.set_patience(patience());
-      if (const int failures = supervise(*move)) {
-        failures_ += failures;
-      } else if (false_starts_ <= standing_.false_starts) {  // with a seal it would only resume
-        failures_ = 0;
-        data_is_new_ = false;
-        if (!alone() && !damaged_ && !etcd_) leave_seal();
+      try {
+        run_once();
+      } catch (const std::exception& failure) {
+        if (!disk_is_full()) throw;
+        wait_for_room(failure);
       }
     }
   }
 
  private:
+  void run_once() {
+    if (etcd_ && etcd_->stop()) etcd_.reset();
+    tail_ = read_log_tail(folder_.data());
+    if (tail_.log.has_had_leader()) roll_call_.belong_to(tail_.log.cluster);
+    standing_ = {.ticket = draw_ticket(),
+                 .log = tail_.log,
+                 .failing = damaged_ || etcd_ || failures_ >= kFailuresForDamage,
+                 .seated = !found_no_seat_ && !folder_.has_moved(),
+                 .seal = tail_.seal(),
+                 .false_starts = false_starts_};
+    const std::optional<Move> move = await_turn();
+    if (!move || !prepare(*move)) return;
+    spdlog::info("store: starting etcd: {}", move->reason);
+    last_obstacle_.clear();
+    rejoining_failed_ = false;
+    failing_since_ = kNever;
+    roll_call_.set_patience(patience());
+    if (const int failures = supervise(*move)) {
+      failures_ += failures;
+    } else if (false_starts_ <= standing_.false_starts) {  // with a seal it would only resume
+      failures_ = 0;
+      data_is_new_ = false;
+      if (!alone() && !damaged_ && !etcd_) leave_seal();
+    }
+  }
+
+  // A guard that exited could not say why, and its member would pass for one that is lost. It
+  // begins afresh as it would after an exit, since those failures say nothing against its data.
+  void wait_for_room(const std::exception& failure) {
+    spdlog::error("store: {}: {}", kDiskIsFull, failure.what());
+    if (etcd_ && etcd_->stop()) etcd_.reset();
+    standing_.invites = 0;
+    enter(Phase::kStarting);
+    report_waiting(kDiskIsFull);
+    failures_ = 0;
+    data_is_new_ = false;
+    rest(stop_, kRestIfFull);
+  }
+
   void enter(Phase phase) {
     standing_.phase = phase;
     roll_call_.announce(standing_);
@@ -85,10 +108,7 @@ class Guard {
 
   bool is_at_its_address() const { return config_.members[self_] == address_; }
 
-  bool disk_is_full() const {
-    std::error_code unknown;  // the room is then given as the most there can be
-    return fs::space(folder_.data().parent_path(), unknown).available < kRoomToStart;
-  }
+  bool disk_is_full() const { return folder_.room_bytes() < GuardReport::kRoomForALogFile; }
 
   // A member that is moved away exits, so that its supervisor starts it with the new cluster file.
   Roll call_roll() {
@@ -104,9 +124,7 @@ class Guard {
     const Roll roll = call_roll();
     if (etcd_) return {.reason = "its last etcd has yet to end, as its disk hangs"};
     // Each try to rejoin makes the others change leader, so none is made that must fail.
-    if (both_others_run(roll, self_) && disk_is_full()) {
-      return {.reason = "its disk is full: make room for twice its data, and 64 MB more"};
-    }
+    if (both_others_run(roll, self_) && disk_is_full()) return {.reason = kDiskIsFull};
     if (is_at_its_address()) return next_move(roll, self_, rejoining_failed_);
     return {.reason =
                 "the store has this member at another address than the cluster file: "

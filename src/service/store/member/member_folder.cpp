@@ -112,6 +112,11 @@ std::string MemberFolder::read(std::string_view name) const {
   return bare || text == with_its_checksum(line) ? line : "";
 }
 
+std::uint64_t MemberFolder::room_bytes() const {
+  std::error_code unknown;
+  return std::filesystem::space(root_, unknown).available;
+}
+
 MemberFolder::Database MemberFolder::database() const {
   const fs::path folder = database_file().parent_path();
   struct statx file{};

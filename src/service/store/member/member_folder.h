@@ -34,6 +34,7 @@ class MemberFolder {
   // etcd reads them for each connection. Does nothing unless they are damaged or missing.
   void write_credentials() const;
 
+  std::uint64_t room_bytes() const;  // free on its disk; the most there can be if that is unknown
   Database database() const;
   // A database that came from another member, by the guard's doing or by etcd's, has that member's
   // damage too. It is a copy until it is vouched for.

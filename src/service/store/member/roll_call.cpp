@@ -3,7 +3,6 @@
 #include <httplib.h>
 
 #include "base/os/entropy.h"
-#include "service/store/etcd/agreed_clock.h"
 #include "service/store/etcd/requests.h"
 #include "service/store/member/peer_disk.h"
 
@@ -47,6 +46,7 @@ RollCall::RollCall(const StoreConfig& config, std::size_t self, const MemberFold
     : config_(config),
       self_(self),
       folder_(folder),
+      clock_(config, OwnClock::kIgnored),
       server_(std::make_unique<httplib::SSLServer>(
           folder.certificate().c_str(), folder.key().c_str(), folder.certificate().c_str())) {
   const Placement listed{.members = config.members};
@@ -89,6 +89,7 @@ void RollCall::serve() {
   server_->Get(GuardReport::kPath, [this](const Request&, Response& response) {
     std::string database = folder_.database().identity;
     const bool is_copy = folder_.database_is_copy();
+    const std::uint64_t room_bytes = folder_.room_bytes();
     const std::scoped_lock lock(mutex_);
     report_.placement = placement_;
     // The verdict may be of a database that the leader has just replaced.
@@ -97,14 +98,14 @@ void RollCall::serve() {
     }
     report_.database = std::move(database);
     report_.is_copy = is_copy;
+    report_.room_bytes = room_bytes;
     report_.stalled = stalled_;
     report_.out_of_reach = out_of_reach_;
     report_.takes_a_previous_key = config_.secret.previous.has_value();
     response.set_content(report_.to_json(), "application/json");
   });
-  server_->Get(AgreedClock::kPath, [](const Request&, Response& response) {
-    response.set_content(Json{{"ms", date_now().time_since_epoch().count()}}.dump(),
-                         "application/json");
+  server_->Get(AgreedClock::kPath, [this](const Request&, Response& response) {
+    response.set_content(clock_.tell(), "application/json");
   });
   server_->Post(GuardReport::kDoubtPath, [this](const Request&, Response&) { raise_doubt(); });
   server_->Post(GuardReport::kPlacementPath, [this](const Request& request, Response&) {

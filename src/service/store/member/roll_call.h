@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "service/store/etcd/agreed_clock.h"
 #include "service/store/etcd/connection.h"
 #include "service/store/etcd/guard_report.h"
 #include "service/store/member/member_folder.h"
@@ -58,6 +59,7 @@ class RollCall {
   StoreConfig config_;
   std::size_t self_;
   const MemberFolder& folder_;
+  AgreedClock clock_;
   std::vector<Connection> guards_;
   std::vector<Connection> peer_ports_;
   std::array<Time, kMembers> peer_port_due_{};
