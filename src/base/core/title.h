@@ -89,6 +89,9 @@ struct Title {
   VideoTraits video;
   // If its edition has renditions: the main asset, and then those from the best to the least.
   std::vector<Variant> variants;
+  FrameIndex missing_frames = 0;  // for which its feed or master had no picture
+
+  Seconds missing() const { return timeline.time_of(missing_frames); }
 
   // The catalog keeps kbit/s, since an operator may change the size of a stream. Leases count in
   // thousandths of a stream, and a box takes no title for less than a hundredth.

@@ -66,6 +66,9 @@ Attempt follow(const Film& film, const Recipe& recipe, TitleId id,
     title.audio_traits.push_back({sound.codec, sound.channels, track.role});
   }
   title.captions = film.captions;
+  for (const Gap& gap : film.gaps) {
+    title.missing_frames += std::llround(gap.length() / title.timeline.time_of(1));
+  }
   for (const auto& [track, webvtt] : film.subtitles) {
     title.subtitles.push_back(track);
     made.subtitles.push_back(webvtt);

@@ -58,6 +58,9 @@ void print_record(const store::SessionReport& record) {
                    json(record.hub), to_seconds(record.sent()));
   }
   if (record.watched) fmt::format_to(out, R"(,"watched_s":{:.3f})", to_seconds(*record.watched));
+  if (record.missing.count() > 0) {
+    fmt::format_to(out, R"(,"missing_s":{:.3f})", to_seconds(record.missing));
+  }
   if (record.stalls) fmt::format_to(out, R"(,"stalls":{})", *record.stalls);
   fmt::format_to(out, R"(,"gap_frames":{},"reason":{},"session":"{:016x}"}})", record.gap_frames,
                  json(record.end), record.name.number);

@@ -161,6 +161,7 @@ void print_titles_json(const std::vector<Title>& titles, const CopyReports& repo
                     {"aliases", title.aliases},
                     {"state", state_of(title, copies)},
                     {"duration_s", title.timeline.length()},
+                    {"missing_s", title.missing()},
                     {"frames", title.timeline.extent.end},
                     {"fps", fps_of(title)},
                     {"rate_kbps", title.rate_kbps > 0 ? title.rate_kbps : std::lround(stream_kbps)},
@@ -197,9 +198,11 @@ void print_table(const std::vector<Title>& titles, const CopyReports& reports) {
   fmt::print(kRow, "ID", "LENGTH", "STATE", "COPIES", "AUDIO", "NAME");
   for (const Title& title : titles) {
     const Copies copies(reports, title);
+    const std::string lack =
+        title.missing_frames > 0 ? fmt::format(" ({:.2f} s missing)", title.missing()) : "";
     fmt::print(kRow, media::to_hex(title.id), timecode(title.timeline.length()),
                state_of(title, copies), copies.to_string(),
-               fmt::to_string(fmt::join(title.audio_tracks, ",")), title.name);
+               fmt::to_string(fmt::join(title.audio_tracks, ",")), title.name + lack);
   }
 }
 

@@ -115,6 +115,10 @@ void Reporter::follow(Time now, Session& session, const wire::Want& want) const 
   if (!want.on_trial()) session.on_trial_until = {};
   session.on_trial_until = std::min(session.on_trial_until, now + kLongestTrial);
   report.screens = session.caller.claim.screens();
+  // A live edition can gain a gap while it is watched.
+  if (const Title* title = directory_.find(session.title)) {
+    report.missing = std::max(report.missing, length_of(title->missing_frames, session.cadence));
+  }
   take_figures(report, boxes_.date(now), session.cadence, want.tally(), want.harm());
   session.meter.hear(now, boxes_.date(boxes_.arrival()), want);
   report.presence.play = session.meter.play();

@@ -31,7 +31,8 @@ Edition Edition::of(const Title& title, MasterHash master) {
           .subtitles = title.subtitles,
           .captions = title.captions,
           .place_shift = title.place_shift,
-          .master = master};
+          .master = master,
+          .missing_frames = title.missing_frames};
 }
 
 std::vector<Asset> Edition::assets() const {
@@ -129,6 +130,7 @@ Title Film::title(const Edition& edition) const {
                .place_shift = edition.place_shift,
                .rate_kbps = edition.asset.rate_kbps,
                .video = edition.asset.video};
+  joined.missing_frames = edition.missing_frames;
   joined.protection = protection.value;
   joined.protection_set_at = std::chrono::milliseconds(protection.version);
   if (!is_latest) joined.about.poster = 0;  // the poster is stored beside the latest edition alone
@@ -224,6 +226,7 @@ void Film::merge(const Film& other) {
     Edition& edition = editions.try_emplace(id, theirs).first->second;
     edition.replaced_at = std::max(edition.replaced_at, theirs.replaced_at);
     edition.rolled_back |= theirs.rolled_back;
+    edition.missing_frames = std::max(edition.missing_frames, theirs.missing_frames);
     if (Extent& extent = edition.timeline.extent; theirs.timeline.extent.supersedes(extent)) {
       extent = theirs.timeline.extent;
     }

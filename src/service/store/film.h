@@ -130,6 +130,7 @@ struct Edition {
   bool rolled_back = false;           // the operator once put another edition in its place
   std::vector<Rendition> renditions;
   std::optional<Provenance> provenance;  // none up to 4.0.0, or for a recording
+  FrameIndex missing_frames = 0;         // as in Title. It only rises
 };
 
 // Where a film's id came from, weakest first. All but the last are provisional. The numbers are

@@ -43,6 +43,7 @@ void SessionReport::merge(const SessionReport& other) {
   watched = std::max(watched, other.watched);
   stalls = std::max(stalls, other.stalls);
   gap_frames = std::max(gap_frames, other.gap_frames);
+  missing = std::max(missing, other.missing);
   received = std::max(received, other.received);
   merge_stays(sent_by_stay, other.sent_by_stay);
 }

@@ -84,6 +84,7 @@ struct SessionReport {
   std::map<Date, std::chrono::milliseconds> sent_by_stay;
   std::chrono::milliseconds received{};  // as the box says
   Presence presence;
+  std::chrono::milliseconds missing{};  // of the edition, whether or not the viewer came to it
 
   // A node that dies takes its last count with it, so the box's own count is the floor.
   std::chrono::milliseconds sent() const;

@@ -123,6 +123,7 @@ void write_edition(const Edition& edition, stored::Edition& out) {
   out.set_ingest_revision(edition.ingest_revision);
   out.set_replaced_at(edition.replaced_at);
   out.set_rolled_back(edition.rolled_back);
+  out.set_missing_frames(edition.missing_frames);
   if (const std::optional<Date> since = edition.timeline.extent.live_since) {
     out.set_live_since_ms(since->time_since_epoch().count());
     out.set_end_is_planned(edition.timeline.extent.is_planned);
@@ -236,7 +237,8 @@ Edition read_edition(const stored::Edition& in) {
       .master = in.master(),
       .ingest_revision = in.ingest_revision(),
       .replaced_at = in.replaced_at(),
-      .rolled_back = in.rolled_back()};
+      .rolled_back = in.rolled_back(),
+      .missing_frames = static_cast<FrameIndex>(in.missing_frames())};
   if (in.has_provenance()) edition.provenance = read_provenance(in.provenance());
   if (in.has_live_since_ms()) {
     edition.timeline.extent.live_since.emplace(std::chrono::milliseconds(in.live_since_ms()));

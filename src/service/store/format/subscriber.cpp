@@ -45,6 +45,7 @@ std::string encode(const SessionReport& report) {
   out.set_stalls(report.stalls.value_or(0));
   out.set_stalls_unknown(!report.stalls);
   out.set_gap_frames(report.gap_frames);
+  out.set_missing_ms(report.missing.count());
   out.set_end(raw(report.end));
   out.set_received_ms(report.received.count());
   for (const auto& [arrived, sent] : report.sent_by_stay) {
@@ -70,6 +71,7 @@ SessionReport decode_report(std::string_view value) {
                        .end = static_cast<SessionEnd>(in.end()),
                        .received = Milliseconds(in.received_ms())};
   if (!in.watched_unknown()) report.watched = Milliseconds(in.watched_ms());
+  report.missing = Milliseconds(in.missing_ms());
   if (!in.stalls_unknown()) report.stalls = in.stalls();
   for (const stored::Report::Stay& stay : in.stays()) {
     report.sent_by_stay[date_into(report.name, stay.arrived())] = Milliseconds(stay.sent_ms());
