@@ -139,6 +139,8 @@ We thought of counting a thread's waits for a core, as nodes do. That would excu
 
 In a hub of three the old rule needed 0.47 of a core, so it never excused those tests, and the new one takes nothing from them. Friday's ramp on 12 cores was not run with the new rule.
 
+The whole excuse was [later withdrawn](bug-refusals-for-want-of-time-seemed-needless.md#the-excuse-is-withdrawn).
+
 ## The last changes before the release
 
 A model that had written none of them read each test that changed after 6208c133. It found no limit eased, and no test removed or newly expected to fail. It found the checker's `refusal` stricter than before, and accepted the new end of the dash.js test. It noted four small losses.

@@ -11,7 +11,7 @@ Friday's ramp on 12 cores broke `refusal` 514 to 806 times, for newcomers who we
 A server whose door is shut offers no room, and an access node then says that the service is full. It says the same to a newcomer who passed its own door, and then waited 3 s for the time to start.
 The checker knew only links and buffers. We first guessed that only servers were concerned, and a simulated lone node showed the second way.
 
-## Cure
+## The first cure, since withdrawn
 
 Each node counts the beats at which its governor took no newcomer, and the history has `lacks_time` for those seconds. That word alone excuses nothing.
 The kernel's counts must show that the run's processes filled 70% of the cores that they share, or that the node would fill 70% of one core after a peer's failure. Of servers, every holder of the film must have lacked time.
@@ -26,4 +26,26 @@ That history still breaks `refusal` 13 times, for controls that waited for secon
 
 ## Tests
 
-`Processors.*` has refusals that are borne out and needless ones. `FiniteCpus.ARefusalForWantOfAServersTimeKeepsEveryPromise` plays a scenario that broke `refusal` 89 times.
+`Processors.*` had refusals that were borne out and needless ones. A simulated scenario that had broken `refusal` 89 times passed.
+
+## The excuse is withdrawn
+
+A model that had written none of this was asked whether `refusal` was again as strict as at 704a9876, on every history. **It was not.**
+The narrowed rule excused less than the first one, but 704a9876 excused nothing of the kind. Fullness was the greatest of several loads, and processor time had been added as one more, so a verdict could only get milder. Nothing else in the checker had changed.
+
+| A newcomer is told "full" on idle links, while nodes say that they lack time | 704a9876 | The narrowed rule |
+|---|---|---|
+| One thread of an access node in a pair works 36% of the time | Broken | Kept |
+| Every node uses a tenth of a core, and the store 10.5 of 12 | Broken | Kept |
+| The same, and the boxes use 11.5 | Broken | Kept |
+| One access node of any hub is so busy, and the rest are idle, since a history does not say which node refused | Broken | Kept, by reading |
+
+| Option | Judged |
+|---|---|
+| Narrow the excuse once more | Any excuse lets some history pass that failed before |
+| Remove it | Chosen. The checker's code is again that of 704a9876. The history keeps `lacks_time`, `busiest_thread` and `cores`, for whoever reads a run |
+| Let these refusals say "busy", as an access node's own door does | That is the product's cure, and tells the operator what to add. But "busy" is not judged, so a test must then show that the node did lack time |
+
+**Cost.** The scenario breaks `refusal` 89 times again, with no link over half full. Its test had come with the excuse, and asserted it. `AServerShortOfTime.*` now requires that nothing else is broken there, and has the bug as expected to fail. Friday's ramp on 12 cores was not run again, and should break `refusal` as it did.
+
+`WantOfTime.*` has the first three histories. Four of its six tests fail with the narrowed rule.

@@ -83,9 +83,8 @@ void Evidence::note(const Usage& usage) {
   // A stream that fills a scan track counts as one, and sends far less.
   const double filling = std::min(film, usage.filling);
   readings[usage.node][static_cast<int>(std::lround(usage.t))] = {
-      film - filling,   usage.room,           usage.titles,        usage.streams,
-      filling,          usage.buffer,         usage.flash_written, usage.cpu_cores.value_or(0),
-      usage.lacks_time, usage.busiest_thread, usage.cores};
+      film - filling, usage.room,   usage.titles,       usage.streams,
+      filling,        usage.buffer, usage.flash_written};
 }
 
 void Evidence::merge(const Evidence& other) {
@@ -98,10 +97,6 @@ void Evidence::merge(const Evidence& other) {
   append(standstills, other.standstills);
   for (const auto& [node, seconds] : other.readings) {
     readings[node].insert(seconds.begin(), seconds.end());
-  }
-  for (const auto& [second, used] : other.cores_used) {
-    cores_used[second].by_nodes += used.by_nodes;
-    cores_used[second].by_boxes += used.by_boxes;
   }
   nodes.insert(other.nodes.begin(), other.nodes.end());
   nearly_full.insert(other.nearly_full.begin(), other.nearly_full.end());
@@ -124,10 +119,6 @@ Evidence examine(const Recording& recording, const std::optional<Facts>& facts,
   for (const Fault& fault : recording.faults) evidence.nodes.insert(fault.target);
   for (const Usage& usage : recording.usage) {
     evidence.nodes.insert(usage.node);
-    if (usage.cpu_cores) {
-      CoresUsed& used = evidence.cores_used[static_cast<int>(std::lround(usage.t))];
-      (usage.node.role == Role::kBoxes ? used.by_boxes : used.by_nodes) += *usage.cpu_cores;
-    }
     if (usage.node.role == Role::kServer || usage.node.role == Role::kAccess) {
       evidence.note(usage);
     }

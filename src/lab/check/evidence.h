@@ -66,16 +66,6 @@ struct Reading {
   double filling = 0;  // in streams, by a server's own word
   Seconds buffer = 0;
   Seconds flash_written = 0;
-  double cpu_cores = 0;
-  bool lacks_time = false;  // by its own word
-  double busiest_thread = 0;
-  std::size_t cores = 0;  // that it may run on
-};
-
-// The cores that processes of a run filled in one second.
-struct CoresUsed {
-  double by_nodes = 0;
-  double by_boxes = 0;
 };
 
 struct Evidence {
@@ -88,7 +78,6 @@ struct Evidence {
   std::uint64_t viewers = 0;
   std::optional<Seconds> last_frame_at;
   std::map<NodeName, std::map<int, Reading>> readings;  // by second
-  std::map<int, CoresUsed> cores_used;                  // by second
   std::vector<Stint> stints;
   std::vector<Stay> stays;  // of sessions, as if each shared nothing and its line were lossy
   // For which a server keeps more than it sends: scans, and any pauses that are not in the stints.

@@ -17,12 +17,6 @@ double usable_of(double budget) {
 // Of so many nodes that work, those that would be left after a failure.
 double left_of(int working, int all) { return working == all && all > 1 ? all - 1 : working; }
 
-// A node is out of time when one thread fills a core, or all fill the cores that it may run on.
-double strain_of(const Reading& reading) {
-  if (reading.cores == 0) return reading.busiest_thread;
-  return std::max(reading.busiest_thread, reading.cpu_cores / static_cast<double>(reading.cores));
-}
-
 std::vector<double> streams_by_second(const std::vector<Stay>& stays, Seconds duration) {
   const auto second_of = [duration](Seconds t) {
     return static_cast<std::size_t>(std::clamp(t, 0.0, duration + 1));
@@ -142,40 +136,6 @@ double Fullness::of_servers(int second, double if_restarted, const std::vector<i
          usable_of(facts_.cluster.server_streams);
 }
 
-// The boxes are no part of the service. They leave it fewer cores, and it has to fill those itself.
-double Fullness::of_shared_cores(int second) const {
-  const auto used = evidence_.cores_used.find(second);
-  if (facts_.cores == 0 || used == evidence_.cores_used.end()) return 0;
-  const auto [by_nodes, by_boxes] = used->second;
-  if (by_nodes == 0) return 0;
-  return by_nodes / std::max(by_nodes, static_cast<double>(facts_.cores) - by_boxes);
-}
-
-// A node's word that it lacks time says only where to look, and the kernel's counts say how full
-// it was. It goes by the last few seconds, and others act on its word for a moment longer.
-double Fullness::of_processors(int second, NodeName node, int alike) const {
-  constexpr int kSecondsRemembered = 3;
-  bool has_said_so = false;
-  double most = 0;
-  for (int then = second - kSecondsRemembered; then <= second; ++then) {
-    const Reading* reading = evidence_.reading(node, then);
-    if (reading == nullptr) continue;
-    has_said_so |= reading->lacks_time && then >= second - 1;
-    most = std::max(most, strain_of(*reading) * alike / left_of(alike, alike));
-    if (reading->cores == facts_.cores) most = std::max(most, of_shared_cores(then));
-  }
-  return has_said_so ? most : 0;
-}
-
-// One holder with time is enough for a newcomer.
-double Fullness::of_processors(int second, const std::vector<int>& holders) const {
-  double least = kUnknown;
-  for (const int server : holders) {
-    least = std::min(least, of_processors(second, {Role::kServer, server}, facts_.cluster.servers));
-  }
-  return least;
-}
-
 double Fullness::at(For whom, int second, int node, const std::vector<int>& holders,
                     Rate rate) const {
   if (facts_.has_other_viewers || second < 0 || second >= std::ssize(standing_)) return kUnknown;
@@ -186,12 +146,9 @@ double Fullness::at(For whom, int second, int node, const std::vector<int>& hold
       if_restarted = std::max(if_restarted, streams[second]);
     }
   }
-  const double links =
-      std::max(of_hub(whom, second, node), of_servers(second, if_restarted, holders, rate));
-  if (whom == For::kCommand) return links;
-  const int hub = size_of_hub(facts_.cluster, facts_.cluster.hub_of(node));
-  return std::max({links, of_buffer(second, node), of_processors(second, holders),
-                   of_processors(second, {Role::kAccess, node}, hub)});
+  const double buffer = whom == For::kNewcomer ? of_buffer(second, node) : 0;
+  return std::max(
+      {of_hub(whom, second, node), of_servers(second, if_restarted, holders, rate), buffer});
 }
 
 }  // namespace kvod::lab

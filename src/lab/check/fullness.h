@@ -35,10 +35,6 @@ class Fullness {
   bool is_failing(NodeName node, int second) const;
   double of_hub(For whom, int second, int node) const;
   double of_buffer(int second, int node) const;
-  double of_shared_cores(int second) const;
-  // `alike`: how many nodes, with this one, would share the work of one that failed.
-  double of_processors(int second, NodeName node, int alike) const;
-  double of_processors(int second, const std::vector<int>& holders) const;
   double of_servers(int second, double if_restarted, const std::vector<int>& holders,
                     Rate rate) const;
 
