@@ -30,6 +30,8 @@ def pytest_runtest_protocol(item):
     yield
     if item.session.testsfailed == failures and FOLDER in item.stash:
         shutil.rmtree(item.stash[FOLDER], ignore_errors=True)
+        # Tests name films after their folders, and pytest would give a free name to the next.
+        item.stash[FOLDER].mkdir(exist_ok=True)
 
 
 @pytest.fixture
