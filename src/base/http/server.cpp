@@ -1,130 +1,116 @@
 #include "base/http/server.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
-#include <future>
-#include <list>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <thread>
 
-#include "base/core/error.h"
-#include "base/http/streams.h"
-#include "base/tls/credentials.h"
+#include "base/http/visit.h"
+#include "base/net/listener.h"
+#include "base/os/resources.h"
 
 namespace kvod::http {
 namespace {
 
-constexpr Duration kTimeForHead = std::chrono::seconds(5);
+namespace asio = boost::asio;
 
-std::optional<std::uint8_t> peek(const httplib::Stream& connection) {
-  std::uint8_t byte = 0;
-  if (::recv(connection.socket(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) != 1) return std::nullopt;
-  return byte;
-}
-
-// A thread for each connection that has spoken, so that half a request holds up no other.
-class Connections final : public httplib::TaskQueue {
- public:
-  void enqueue(std::function<void()> serve) override {
-    using namespace std::chrono_literals;
-    const auto has_ended = [](const auto& each) {
-      return each.wait_for(0s) == std::future_status::ready;
-    };
-    for (open_.remove_if(has_ended); open_.size() >= kMostOpen; open_.remove_if(has_ended)) {
-      open_.front().wait_for(10ms);
-    }
-    try {
-      open_.push_back(std::async(std::launch::async, serve));
-    } catch (const std::system_error&) {
-      serve();  // there is no thread to spare, and the exception would end the whole node
-    }
-  }
-  void shutdown() override { open_.clear(); }
-
- private:
-  static constexpr std::size_t kMostOpen = 256;  // a quarter of the usual limit on open files
-
-  std::list<std::future<void>> open_;
-};
+constexpr std::size_t kMostStrangers = 256;  // a quarter of the usual limit on open files
+// One could wait for everybody, but a handshake takes it some milliseconds.
+constexpr std::size_t kMostWaiters = 4;
 
 }  // namespace
 
-Server::Server(std::size_t threads, const KeyRing& secret)
-    : tls_(SSL_CTX_new(TLS_server_method()), SSL_CTX_free), free_turns_(threads) {
-  tls::use_credentials(tls_.get(), tls::derive_credentials(secret));
-  SSL_CTX_set_min_proto_version(tls_.get(), TLS1_3_VERSION);
-  SSL_CTX_set_num_tickets(tls_.get(), 0);
-  new_task_queue = [] { return new Connections; };
-  set_tcp_nodelay(true);
-  // The library's default, SO_REUSEPORT, would let a second copy of a node listen here too.
-  set_socket_options([](int socket) {
-    const int on = 1;
-    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-    // The kernel keeps a connection until it speaks or is overdue, so a silent one holds no thread.
-    const int seconds = static_cast<int>(to_seconds(kTimeForHead));
-    ::setsockopt(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, &seconds, sizeof seconds);
-  });
-}
-
-Server::~Server() {
-  stop();
-  if (thread_.joinable()) thread_.join();
-}
-
-void Server::start(Address address) {
-  // Silent connections count against the backlog, which the library sets to 5.
-  if (!bind_to_port(address.host(), address.port) || ::listen(svr_sock_, SOMAXCONN) != 0) {
-    throw Error("cannot listen on TCP {}", address.to_string());
+// Passes each visit to and fro between the threads that wait for all peers, and the handlers'.
+class Server::Door {
+ public:
+  Door(Server& server, std::size_t threads, const tls::Credentials& credentials)
+      : server_(server), handlers_(threads) {
+    tls::use_credentials(tls_.native_handle(), credentials);
+    SSL_CTX_set_min_proto_version(tls_.native_handle(), TLS1_3_VERSION);
+    // No client resumes a session, and making its tickets is much of a handshake's cost.
+    SSL_CTX_set_num_tickets(tls_.native_handle(), 0);
   }
-  thread_ = std::thread([this] { listen_after_bind(); });
-  while (!is_running()) std::this_thread::yield();  // until then, `stop` does nothing
-}
+  Door(const Door&) = delete;
 
-bool Server::process_and_close_socket(socket_t socket) {
-  const bool stopping = svr_sock_ == INVALID_SOCKET;
-  // Despite its name, this only makes a stream of a socket.
-  const bool served =
-      !stopping &&
-      httplib::detail::process_client_socket(
-          socket, read_timeout_sec_, read_timeout_usec_, write_timeout_sec_, write_timeout_usec_,
-          [this](httplib::Stream& connection) { return serve(connection); });
-  ::shutdown(socket, SHUT_RDWR);
-  ::close(socket);
-  return served;
-}
+  ~Door() {
+    waiting_.stop();
+    waiters_.clear();
+    if (const int port = server_.svr_sock_.exchange(INVALID_SOCKET); port != INVALID_SOCKET) {
+      ::shutdown(port, SHUT_RDWR);
+    }
+    handlers_.stop();
+    handlers_.join();
+  }
 
-void Server::await_turn() {
-  std::unique_lock lock(mutex_);
-  turn_ended_.wait(lock, [this] { return free_turns_ > 0; });
-  --free_turns_;
-}
+  void open(Address address) {
+    // The library breaks off a long answer unless this is a socket.
+    server_.svr_sock_ =
+        net::listen(waiting_.get_executor(), address, [this](auto socket, net::Lobby::Host host) {
+          return welcome(std::make_shared<Visit>(std::move(socket), host, lobby_));
+        });
+    while (waiters_.size() < std::min(os::count_cores(), kMostWaiters)) {
+      waiters_.emplace_back([this] { waiting_.run(); });
+    }
+  }
 
-void Server::end_turn() {
-  const std::scoped_lock lock(mutex_);
-  ++free_turns_;
-  turn_ended_.notify_one();
-}
+ private:
+  asio::awaitable<void> welcome(std::shared_ptr<Visit> visit) {
+    co_await visit->greet(tls_);
+    co_await await_request(std::move(visit));
+  }
 
-bool Server::serve(httplib::Stream& connection) {
-  const Time give_up = std::chrono::steady_clock::now() + kTimeForHead;
-  const std::optional<std::uint8_t> first = peek(connection);
-  if (!first) return false;
-  // No request begins with the byte that a TLS handshake does.
-  std::optional<TlsStream> tls;
-  if (first == SSL3_RT_HANDSHAKE && !tls.emplace(&connection, tls_.get()).accept(give_up)) {
+  asio::awaitable<void> await_request(std::shared_ptr<Visit> visit) {
+    co_await visit->await_head();
+    // Strangers who were turned out are passed over, so the lobby bounds this queue's work too.
+    asio::post(handlers_, [this, visit = std::move(visit)]() mutable {
+      const bool may_go_on = !visit->was_evicted() && handle(*visit);
+      const asio::any_io_executor strand = visit->get_executor();
+      net::carry_on(strand, see_off(std::move(visit), may_go_on));
+    });
+  }
+
+  asio::awaitable<void> see_off(std::shared_ptr<Visit> visit, bool may_go_on) {
+    if (!visit->is_member()) {
+      co_await visit->send_kept_answer();
+    } else if (may_go_on) {
+      co_await await_request(std::move(visit));
+    }
+  }
+
+  // True if the connection can take another request.
+  bool handle(Visit& visit) try {
+    bool is_closed = false;
+    const auto prepare = [&](httplib::Request& request) {
+      request.ranges.clear();  // each would draw another copy of the answer
+      request.ssl = visit.tls_session();
+    };
+    return server_.process_request(visit, !visit.is_member(), is_closed, prepare) && !is_closed;
+  } catch (const std::exception& error) {
+    spdlog::warn("dropped a request: {}", error.what());
     return false;
   }
-  BoundedStream stream(tls ? &*tls : &connection, give_up);
-  bool closed = false;
-  bool is_handled = false;
-  const absl::Cleanup make_way = [&] {
-    if (is_handled) end_turn();
-  };
-  return process_request(stream, true, closed, [&](httplib::Request& request) {
-    stream.end_head();
-    await_turn();
-    is_handled = true;
-    request.ranges.clear();  // each would draw another copy of the answer
-    request.ssl = tls ? tls->session() : nullptr;
+
+  Server& server_;
+  net::Lobby lobby_{kMostStrangers};
+  asio::ssl::context tls_{asio::ssl::context::tls_server};
+  asio::io_context waiting_;
+  asio::thread_pool handlers_;  // its queue holds visits, which need all of the above
+  std::vector<std::jthread> waiters_;
+};
+
+Server::Server(std::size_t threads, const tls::Credentials& credentials)
+    : door_(std::make_unique<Door>(*this, threads, credentials)) {
+  set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
+    if (holds_secret(request)) return HandlerResponse::Unhandled;
+    response.status = 401;
+    return HandlerResponse::Handled;
   });
 }
+
+Server::~Server() = default;
+
+void Server::start(Address address) { door_->open(address); }
 
 }  // namespace kvod::http

@@ -2,43 +2,43 @@
 
 #include <httplib.h>
 
-#include <condition_variable>
 #include <memory>
-#include <mutex>
-#include <thread>
 
 #include "base/core/address.h"
-#include "base/core/key_ring.h"
+#include "base/tls/credentials.h"
 
 namespace kvod::http {
 
-// cpp-httplib's server, fit for a port that strangers can reach. The library keeps a request's head
-// in memory whatever its size and however long it takes, before any handler can ask for a password.
-// This one bounds both, takes one request on each connection, and ignores Range. On the same port
-// it speaks plain HTTP to anybody, and TLS to those who prove that they hold `secret`.
-class Server final : public httplib::Server {
+// cpp-httplib's routes and messages, behind kvod's own listener. On one port it speaks plain HTTP
+// to strangers, and TLS to members: those who prove that they share a key with its credentials.
+//
+// A handler's thread never waits for a stranger. His one request is all in memory before it is
+// handled, with a head of 8 KiB at most and no body, and so is the answer before it is sent. A
+// member's bodies are streamed. Strangers get 401 until a pre-routing handler says otherwise.
+class Server final : private httplib::Server {
  public:
-  // `threads` is how many requests are handled at once. One that has yet to arrive takes none.
-  Server(std::size_t threads, const KeyRing& secret);
-  ~Server() override;
+  // `threads` is how many requests are handled at once.
+  Server(std::size_t threads, const tls::Credentials& credentials);
+  ~Server() override;  // waits for the requests that are being handled
 
   static bool holds_secret(const httplib::Request& request) { return request.ssl != nullptr; }
+
+  // A route for GET takes HEAD too.
+  using httplib::Server::Get;
+  using httplib::Server::HandlerResponse;
+  using httplib::Server::Post;
+  using httplib::Server::Put;
+  using httplib::Server::set_exception_handler;
+  using httplib::Server::set_payload_max_length;
+  using httplib::Server::set_pre_routing_handler;
 
   // Once the routes are added. Throws Error if it cannot listen.
   void start(Address address);
 
  private:
-  bool process_and_close_socket(socket_t socket) override;
-  bool serve(httplib::Stream& connection);
-  void await_turn();
-  void end_turn();
+  class Door;
 
-  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> tls_;
-  // GCC 12's std::counting_semaphore can miss a wake-up.
-  std::mutex mutex_;
-  std::condition_variable turn_ended_;
-  std::size_t free_turns_;
-  std::thread thread_;
+  std::unique_ptr<Door> door_;
 };
 
 }  // namespace kvod::http

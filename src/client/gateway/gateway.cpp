@@ -1,18 +1,18 @@
 #include "client/gateway/gateway.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
-#include <unistd.h>
 
 #include <csignal>
 
 #include "base/io/interfaces.h"
 #include "base/io/udp.h"
+#include "base/os/resources.h"
 #include "base/tls/certificate.h"
 #include "client/gateway/attachments.h"
 #include "client/gateway/hls/sessions.h"
+#include "client/gateway/hub_watch.h"
 #include "client/gateway/listener.h"
 #include "client/gateway/pressure.h"
 #include "client/gateway/rack.h"
@@ -39,17 +39,9 @@ std::size_t lobby_room() {
   return std::min(files.rlim_cur / 6, kMost);
 }
 
-int core_count() {
-  cpu_set_t cores{};
-  ::sched_getaffinity(0, sizeof cores, &cores);
-  return CPU_COUNT(&cores);
-}
-
 // For boxes, and as many again for connections. Four of each fill a 40 Gbit/s link, and more would
 // only be woken more often.
-std::size_t thread_count() { return std::clamp(core_count() / 2, 1, 4); }
-
-std::size_t most_cache_bytes() { return ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) / 2; }
+std::size_t thread_count() { return std::clamp<std::size_t>(os::count_cores() / 2, 1, 4); }
 
 // The encoders are left out: their work waits its turn, and no moving picture waits for it.
 Pressure::Demand read_demand(const std::string& link, const Workers& encoders) {
@@ -58,6 +50,17 @@ Pressure::Demand read_demand(const std::string& link, const Workers& encoders) {
   demand[Pressure::kLink] = Pressure::read_link(link);
   return demand;
 }
+
+struct StrainGauge {
+  void tell(Time now, Rack& rack, const hls::Cache& cache, const Workers& encoders) {
+    rack.note_strain(pressure.sample(now, read_demand(link, encoders), os::allowed_cores()),
+                     cache.counters().bytes > most_cache_bytes);
+  }
+
+  std::string link;
+  std::uint64_t most_cache_bytes = os::allowed_memory_bytes() / 2;
+  Pressure pressure;
+};
 
 }  // namespace
 
@@ -87,6 +90,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   Rack rack(cluster, bays, incidents, node.hub);
   io::Loop loop;
   StoreWatch store_watch(node, loop.poster(), library, rack);
+  HubWatch hub_watch;
   const Services services{
       cluster,
       node,
@@ -103,7 +107,8 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
       encoders.get_executor(),
       tls.get(),
       [&] { return joined({store_watch.troubles(), rack.troubles(io::Loop::now())}); },
-      [&] { return store_watch.date(io::Loop::now()); }};
+      [&] { return store_watch.date(io::Loop::now()); },
+      [&] { return hub_watch.hub_serves(); }};
   const absl::Cleanup end_connections = [&] {
     for (Workers* workers : {&connections, &errands, &encoders, &store_reader}) workers->halt();
     for (Workers* workers : {&store_reader, &encoders, &errands, &connections}) workers->shutdown();
@@ -124,16 +129,15 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
     logger.set(now + kLogEvery);
   });
   logger.set(io::Loop::now());
-  Pressure pressure;
-  const std::string link = "/sys/class/net/" + io::interface_with(node.address.ip);
+  StrainGauge strain{.link = "/sys/class/net/" + io::interface_with(node.address.ip)};
   io::Timer sampler(loop, [&](Time now) {
-    rack.note_strain(pressure.sample(now, read_demand(link, encoders), core_count()),
-                     cache.counters().bytes > most_cache_bytes());
+    strain.tell(now, rack, cache, encoders);
     rack.note_share_of_cores(static_cast<double>(thread_count()) / static_cast<double>(bays));
     sampler.set(now + kSampleEvery);
   });
   sampler.set(io::Loop::now());
 
+  const std::jthread hub_watcher(watch_hub, std::ref(hub_watch), std::cref(services));
   listen(node.address, rtsp::serve, services);
   listen(node.second_address(), web::serve, services);
   spdlog::info("RTSP at {}, web site at {}", node.address.to_string(),

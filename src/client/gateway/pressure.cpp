@@ -12,7 +12,7 @@ Pressure::Times Pressure::read_link(const std::filesystem::path& interface) {
   return {mbit_s > 0 ? to_duration(8 * bytes / (1e6 * mbit_s)) : Duration()};
 }
 
-double Pressure::sample(Time now, Demand demand, int cores) {
+double Pressure::sample(Time now, Demand demand, double cores) {
   constexpr double kWeight = 0.3;
   Duration most{};
   Duration in_all{};
@@ -24,7 +24,7 @@ double Pressure::sample(Time now, Demand demand, int cores) {
     most = std::max(most, running + std::min(waiting, 3 * running));
     if (thread != kLink) in_all += running;
   }
-  most = std::max(most, in_all / cores);
+  most = std::max(most, std::chrono::duration_cast<Duration>(in_all / cores));
   share_ += kWeight * (std::min(1.0, to_seconds(most) / to_seconds(now - sampled_at_)) - share_);
   sampled_at_ = now;
   last_ = std::move(demand);

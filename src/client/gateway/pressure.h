@@ -23,7 +23,7 @@ class Pressure {
   static Times read_link(const std::filesystem::path& interface);
 
   // Returns the share, averaged over the last few samples.
-  double sample(Time now, Demand demand, int cores);
+  double sample(Time now, Demand demand, double cores);
 
  private:
   Time sampled_at_;

@@ -42,6 +42,7 @@ class Rack {
   void note_share_of_cores(double share) { share_of_cores_ = std::min(share, 1.0); }
   // New boxes use the directory's access nodes. Until it has any, they use the cluster file's.
   void note_access_nodes(const Directory& directory);
+  std::vector<cluster::Node> access_nodes() const;
 
   // Closes every box, and returns once their last saves are in.
   void shut_down();
@@ -51,7 +52,6 @@ class Rack {
   friend class Tuner;
 
   Bay& bay_of(SubscriberId subscriber);
-  std::vector<cluster::Node> access_nodes() const;
 
   const cluster::Cluster& cluster_;
   Incidents& incidents_;

@@ -4,11 +4,11 @@
 #include <functional>
 
 #include "base/core/trouble.h"
+#include "base/net/lobby.h"
 #include "client/gateway/channel.h"
 #include "client/gateway/current_keys.h"
 #include "client/gateway/incidents.h"
 #include "client/gateway/library.h"
-#include "client/gateway/lobby.h"
 #include "operate/cluster/cluster.h"
 #include "protocol/auth/token.h"
 
@@ -45,6 +45,13 @@ struct Services {
   boost::asio::ssl::context* tls = nullptr;  // of the web port, if it has a certificate
   std::function<Troubles()> troubles;        // anybody may read them
   std::function<auth::WallTime()> date = auth::wall_now;  // by the store's clock
+  std::function<bool()> hub_serves = [] { return true; };
+
+  // Null if it can serve a new player, room aside.
+  const char* why_unhealthy() const {
+    if (!library.is_loaded()) return "waiting for the store";
+    return hub_serves() ? nullptr : "no access node would take its players";
+  }
 
   static constexpr const char* kNeedsTls =
       "without TLS, this gateway serves only its own machine, unless its entry has clear_tokens = "

@@ -114,16 +114,16 @@ void take(media::AssetFolder& assets, const Request& request, Response& response
   }
 }
 
-void add_routes(httplib::Server& http, media::AssetFolder& assets, Throttle& lending) {
+void add_routes(http::Server& http, media::AssetFolder& assets, Throttle& lending) {
   http.set_pre_routing_handler([&assets](const Request& request, Response& response) {
     if (!http::Server::holds_secret(request)) {
       refuse(response, 401, "these are not the cluster's credentials");
     } else if (is_for_another(assets, request)) {
       refuse(response, 421, fmt::format("server:{} has its address now", raw(*assets.owner())));
     } else {
-      return httplib::Server::HandlerResponse::Unhandled;
+      return http::Server::HandlerResponse::Unhandled;
     }
-    return httplib::Server::HandlerResponse::Handled;
+    return http::Server::HandlerResponse::Handled;
   });
   const std::string film = "/films/([0-9a-f]{16})";
   http.Get(film, [&assets](const Request& request, Response& response) {
@@ -150,7 +150,8 @@ void consult(const RecordingsDoor& recordings, const Request& request, Response&
 
 FilmService::FilmService(Address server, const auth::Keys& keys, media::AssetFolder& assets,
                          RecordingsDoor recordings)
-    : http_(std::make_unique<http::Server>(kThreads, auth::admin_secret(keys))) {
+    : http_(std::make_unique<http::Server>(kThreads,
+                                           tls::derive_credentials(auth::admin_secret(keys)))) {
   add_routes(*http_, assets, lending_);
   if (recordings) {
     http_->Post("/recordings/([0-9a-f]{16})",

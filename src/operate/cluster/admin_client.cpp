@@ -62,10 +62,12 @@ bool is_stopped(const Node& node) {
          errno == ECONNREFUSED;
 }
 
-bool is_healthy(const Node& node) {
+std::optional<bool> ask_health(const Node& node) {
   httplib::Client client("http://" + node.second_address().to_string());
   const httplib::Result result = impatient(client).Get("/health");
-  return result && result->status == 200;
+  return result ? std::optional(result->status == 200) : std::nullopt;
 }
+
+bool is_healthy(const Node& node) { return ask_health(node).value_or(false); }
 
 }  // namespace kvod::cluster

@@ -26,6 +26,7 @@ class AdminClient {
 
 // Whether a server, access node or gateway says that it is fit to serve.
 bool is_healthy(const Node& node);
+std::optional<bool> ask_health(const Node& node);  // empty if it does not answer
 // Whether the node's machine says that nothing listens for it. One that is only silent may be
 // serving viewers behind a cut.
 bool is_stopped(const Node& node);

@@ -41,8 +41,8 @@ bool is_from_this_machine(const Request& request) {
   return request.remote_addr.starts_with("127.") || request.remote_addr == request.local_addr;
 }
 
-void limit(httplib::Server& http) {
-  http.set_read_timeout(1).set_payload_max_length(1024);
+void limit(http::Server& http) {
+  http.set_payload_max_length(1024);
   http.set_exception_handler(
       [](const Request&, Response& response, const std::exception_ptr& what) {
         try {
@@ -57,14 +57,16 @@ void limit(httplib::Server& http) {
 
 AdminServer::AdminServer(Address address, const auth::Keys& keys, Subject subject)
     : subject_(std::move(subject)),
-      http_(std::make_unique<http::Server>(kThreads, auth::admin_secret(keys))) {
+      http_(std::make_unique<http::Server>(kThreads,
+                                           tls::derive_credentials(auth::admin_secret(keys)))) {
   limit(*http_);
   http_->set_pre_routing_handler([keys](const Request& request, Response& response) {
-    using Outcome = httplib::Server::HandlerResponse;
+    using Outcome = http::Server::HandlerResponse;
     const bool open = request.path == "/health" || request.path == "/metrics";
     const bool password = auth::is_admin(keys, request.get_header_value("Authorization"));
     const bool reads = open || (password && is_from_this_machine(request));
-    if (http::Server::holds_secret(request) || (request.method == "GET" && reads)) {
+    const bool only_asks = request.method == "GET" || request.method == "HEAD";
+    if (http::Server::holds_secret(request) || (only_asks && reads)) {
       return Outcome::Unhandled;
     }
     if (password && !reads) {

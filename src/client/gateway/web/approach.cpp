@@ -46,14 +46,16 @@ bool is_secure_scheme(const std::string& scheme) {
   return lower == "https" || lower == "wss";
 }
 
-// A name with no dot, like localhost, is no public one. A tunnel's own port may follow it.
+// No public name lacks a dot, or ends in .localhost or .test (RFC 6761). A tunnel's own port may
+// follow.
 bool may_be_this_machine(std::string_view authority, const cluster::Node& gateway) {
   if (authority.starts_with('[')) return authority.starts_with("[::1]");
   const std::string_view host = authority.substr(0, authority.find_first_of(":/"));
   if (const auto address = cluster::parse_address(host, 1)) {
     return address->ip >> 24 == 127 || address->ip == gateway.address.ip;
   }
-  return host.find('.') == std::string_view::npos;
+  return host.find('.') == std::string_view::npos || host.ends_with(".localhost") ||
+         host.ends_with(".test");
 }
 
 // Left to its defaults, nginx adds no header and rewrites Host, but it asks by HTTP/1.0.

@@ -23,7 +23,8 @@ Exposure from_own_machine(const Headers& headers, const std::string& public_url 
 }
 
 TEST(Approach, AClientOnTheSameMachineOrInATunnelIsPrivate) {
-  for (const char* host : {"10.0.3.1:7555", "127.0.0.1:9000", "localhost", "[::1]:9000", "edge"}) {
+  for (const char* host : {"10.0.3.1:7555", "127.0.0.1:9000", "localhost", "[::1]:9000", "edge",
+                           "tv.localhost", "tv.test:80"}) {
     EXPECT_EQ(from_own_machine({{"Host", host}}), Exposure::kNone) << host;
     EXPECT_EQ(from_own_machine({{"Host", host}}, "https://tv.example/a"), Exposure::kNone) << host;
   }

@@ -13,7 +13,7 @@ std::string metrics(const Services& services) {
   return daemon::to_prometheus(
       {{"role", "gateway"},
        {"node", services.node.name.to_string()},
-       {"healthy", services.library.is_loaded()},
+       {"healthy", services.why_unhealthy() == nullptr},
        {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
        {"troubles", services.troubles()},
        {"events", services.incidents.totals()},

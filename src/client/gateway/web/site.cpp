@@ -109,8 +109,9 @@ asio::awaitable<Response> route(const std::optional<Url>& url, const Request& re
     co_return say(http::status::not_implemented, "only GET and HEAD");
   }
   if (url->path == "/health") {
-    if (services.library.is_loaded()) co_return say(http::status::ok, "ok");
-    co_return say(http::status::service_unavailable, "waiting for the store");
+    const char* why = services.why_unhealthy();
+    co_return why == nullptr ? say(http::status::ok, "ok")
+                             : say(http::status::service_unavailable, why);
   }
   if (url->path == "/troubles") {
     const nlohmann::json answer{{"troubles", services.troubles()},

@@ -1,2 +1,2 @@
-kvod_library(store_member USES kvod_media kvod_os kvod_store_etcd kvod_store_format
-             PkgConfig::httplib PkgConfig::isal)
+kvod_library(store_member USES kvod_http kvod_media kvod_os kvod_store_etcd kvod_store_format
+             PkgConfig::isal)

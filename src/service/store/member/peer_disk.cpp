@@ -1,11 +1,11 @@
 #include "service/store/member/peer_disk.h"
 
 #include <absl/strings/escaping.h>
-#include <httplib.h>
 
 #include <fstream>
 #include <optional>
 
+#include "base/http/server.h"
 #include "service/store/etcd/requests.h"
 
 namespace kvod::store {
@@ -45,7 +45,7 @@ std::vector<std::string> log_files(const PeerDisk::Listing& listing) {
 
 }  // namespace
 
-void serve_disk(httplib::Server& server, const fs::path& data_folder) {
+void serve_disk(http::Server& server, const fs::path& data_folder) {
   const fs::path root = data_folder / "member";
   server.Get("/v1/disk/(wal|snap)", [root](const auto& request, httplib::Response& response) {
     PeerDisk::Listing listing;

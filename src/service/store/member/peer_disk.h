@@ -7,14 +7,14 @@
 #include "service/store/etcd/connection.h"
 #include "service/store/member/wal_file.h"
 
-namespace httplib {
+namespace kvod::http {
 class Server;
 }
 
 namespace kvod::store {
 
 // Lets the other members' guards read the files in etcd's data folder.
-void serve_disk(httplib::Server& server, const std::filesystem::path& data_folder);
+void serve_disk(http::Server& server, const std::filesystem::path& data_folder);
 
 // The data folder of another member. Calls throw Unanswered if it cannot be read.
 class PeerDisk {

@@ -1,7 +1,6 @@
 #include "service/store/member/roll_call.h"
 
-#include <httplib.h>
-
+#include "base/http/server.h"
 #include "base/os/entropy.h"
 #include "service/store/etcd/requests.h"
 #include "service/store/member/peer_disk.h"
@@ -24,7 +23,7 @@ constexpr Duration kLongSilence = 5s;
 // etcd closes a peer's connection that has been idle for 5 s, and a new one costs a handshake.
 constexpr Duration kBetweenPeerProbes = 2s;
 constexpr std::size_t kLongestRequest = 1024;
-constexpr std::size_t kThreads = 8;  // each open connection holds one
+constexpr std::size_t kThreads = 8;
 
 std::optional<Standing> ask(Connection& guard, Duration patience) {
   const bool was_open = guard.is_open();
@@ -47,37 +46,18 @@ RollCall::RollCall(const StoreConfig& config, std::size_t self, const MemberFold
       self_(self),
       folder_(folder),
       clock_(config, OwnClock::kIgnored),
-      server_(std::make_unique<httplib::SSLServer>(
-          folder.certificate().c_str(), folder.key().c_str(), folder.certificate().c_str())) {
+      server_(std::make_unique<http::Server>(
+          kThreads, tls::derive_credentials(config.secret, config.members))) {
   const Placement listed{.members = config.members};
   const Placement kept = folder.placement().value_or(listed);
   adopt(kept.outranks(listed) ? kept : listed);
 
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreads); };
-  server_->set_tcp_nodelay(true).set_keep_alive_max_count(10'000).set_keep_alive_timeout(1);
-  // No client resumes a session, and making its tickets is much of a handshake's cost.
-  SSL_CTX_set_num_tickets(server_->ssl_context(), 0);
-  server_->set_read_timeout(1s).set_payload_max_length(kLongestRequest);
-  // Not the library's SO_REUSEPORT, which would let two guards stand for one member.
-  server_->set_socket_options([](socket_t socket) {
-    const int on = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  });
+  server_->set_payload_max_length(kLongestRequest);
   serve();
-
-  const Address address = guard_address(config.members[self]);
-  if (!server_->bind_to_port(address.host(), address.port)) {
-    throw Error("cannot listen on {}: it is not this machine's address, or the port is in use",
-                address.to_string());
-  }
-  thread_ = std::thread([this] { server_->listen_after_bind(); });
-  while (!server_->is_running()) std::this_thread::yield();  // or stop() would be ignored
+  server_->start(guard_address(config.members[self]));
 }
 
-RollCall::~RollCall() {
-  server_->stop();
-  thread_.join();
-}
+RollCall::~RollCall() = default;
 
 void RollCall::serve() {
   using httplib::Request;

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "service/store/etcd/agreed_clock.h"
@@ -12,8 +11,8 @@
 #include "service/store/member/member_folder.h"
 #include "service/store/member/rejoin.h"
 
-namespace httplib {
-class SSLServer;
+namespace kvod::http {
+class Server;
 }
 
 namespace kvod::store {
@@ -74,8 +73,7 @@ class RollCall {
   std::vector<std::size_t> out_of_reach_;
   std::atomic<bool> stalled_ = false;
   std::atomic<bool> doubted_ = false;
-  std::unique_ptr<httplib::SSLServer> server_;
-  std::thread thread_;
+  std::unique_ptr<http::Server> server_;  // last, since its threads use the rest
 };
 
 }  // namespace kvod::store

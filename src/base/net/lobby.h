@@ -6,10 +6,10 @@
 #include <mutex>
 #include <set>
 
-namespace kvod::gateway {
+namespace kvod::net {
 
-// The connections that are watching nothing. There is always room for one more, because the host
-// that has the most of them gives up its oldest. Safe to use from any thread.
+// The connections that have no claim on a node yet. There is always room for one more, because the
+// host that has the most of them gives up its oldest. Safe to use from any thread.
 class Lobby {
  public:
   using Host = std::uint32_t;
@@ -46,4 +46,4 @@ class Lobby {
   std::uint64_t arrivals_ = 0;
 };
 
-}  // namespace kvod::gateway
+}  // namespace kvod::net

@@ -1,6 +1,6 @@
-#include "client/gateway/lobby.h"
+#include "base/net/lobby.h"
 
-namespace kvod::gateway {
+namespace kvod::net {
 
 Lobby::Place::Place(Lobby& lobby, Host host, std::function<void()> evict)
     : lobby_(lobby), host_(host) {
@@ -37,4 +37,4 @@ void Lobby::change(Host host, const std::function<void(Guests&)>& edit) {
   }
 }
 
-}  // namespace kvod::gateway
+}  // namespace kvod::net

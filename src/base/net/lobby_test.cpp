@@ -1,10 +1,10 @@
-#include "client/gateway/lobby.h"
+#include "base/net/lobby.h"
 
 #include <gmock/gmock.h>
 
 #include <list>
 
-namespace kvod::gateway {
+namespace kvod::net {
 namespace {
 
 using ::testing::ElementsAre;
@@ -42,4 +42,4 @@ TEST_F(LobbyTest, LeavingMakesRoomEvenAfterAnEviction) {
 }
 
 }  // namespace
-}  // namespace kvod::gateway
+}  // namespace kvod::net
