@@ -31,6 +31,8 @@ The manual's file leaves it on, because nginx then passes the path as it came. W
 | Also one by HTTP/1.0, which that bare nginx speaks, or for a host that is not this machine's, as HAProxy passes it on, or any at all if `public_url` is a plain one elsewhere | **Chosen.** Such a request is private only if the proxy says that it came by HTTPS |
 | Take an `https` `public_url` for that proof | No: the same proxy may listen on port 80 too |
 
+A node's administration port had the same fault with its password, and now refuses whatever shows those signs.
+
 What is left: a proxy that speaks HTTP/1.1, adds no header and names the gateway's own address, or a name that cannot be public, sends the same bytes as a tunnel. Nothing tells them apart.
 The cost: a browser on the gateway's machine must use `localhost` or the address, and not the machine's full name.
 The first version took every name with a dot for another machine's, and so refused the browser tests that call the gateway `gateway.test`.

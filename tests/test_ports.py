@@ -5,6 +5,7 @@ import socket
 
 from harness import wait_until
 from machines import MEMBERS, Machines
+from viewing import token
 from walled import Walled
 
 
@@ -26,6 +27,13 @@ def test_head_is_answered_as_get_is(cluster):
         for path in "/health", "/metrics":
             assert cluster.http(node, path, method="HEAD") == (200, "")
     assert cluster.http("access:0", "/status", method="HEAD") == (401, "")
+
+
+def test_the_admin_password_is_taken_through_no_proxy(cluster):
+    password = {"Authorization": "Bearer " + token(cluster, "--admin")}
+    assert [cluster.http("access:0", "/status", headers=password | more)[0]
+            for more in ({}, {"X-Forwarded-For": "192.0.2.1"}, {"Host": "nodes.example"})] == [
+                200, 403, 403]
 
 
 def test_a_gateways_health_fails_while_its_hub_cannot_serve(tmp_path):

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/http/server.h"
+#include "base/net/proxy_signs.h"
 #include "film/media/asset_folder.h"
 #include "operate/cluster/cluster.h"
 #include "operate/daemon/metrics.h"
@@ -38,7 +39,9 @@ std::optional<Number> parse(const std::string& text) {
 }
 
 bool is_from_this_machine(const Request& request) {
-  return request.remote_addr.starts_with("127.") || request.remote_addr == request.local_addr;
+  const auto header = [&](const char* name) { return request.get_header_value(name); };
+  return (request.remote_addr.starts_with("127.") || request.remote_addr == request.local_addr) &&
+         !net::shows_a_proxy(request.version == "HTTP/1.0", header, request.local_addr);
 }
 
 void limit(http::Server& http) {
@@ -70,7 +73,9 @@ AdminServer::AdminServer(Address address, const auth::Keys& keys, Subject subjec
       return Outcome::Unhandled;
     }
     if (password && !reads) {
-      refuse(response, 403, "the password is in the clear, so it is taken only from this machine");
+      refuse(response, 403,
+             "the password is in the clear, so it is taken only from this machine, and through no "
+             "proxy");
       return Outcome::Handled;
     }
     response.set_header("WWW-Authenticate", "Bearer");

@@ -5,13 +5,11 @@
 #include <absl/strings/strip.h>
 
 #include <algorithm>
-#include <array>
+
+#include "base/net/proxy_signs.h"
 
 namespace kvod::gateway::web {
 namespace {
-
-constexpr std::array kProxyHeaders{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host",
-                                   "X-Real-IP"};
 
 std::string trimmed(const std::string& text) {
   return std::string(
@@ -46,26 +44,13 @@ bool is_secure_scheme(const std::string& scheme) {
   return lower == "https" || lower == "wss";
 }
 
-// No public name lacks a dot, or ends in .localhost or .test (RFC 6761). A tunnel's own port may
-// follow.
-bool may_be_this_machine(std::string_view authority, const cluster::Node& gateway) {
-  if (authority.starts_with('[')) return authority.starts_with("[::1]");
-  const std::string_view host = authority.substr(0, authority.find_first_of(":/"));
-  if (const auto address = cluster::parse_address(host, 1)) {
-    return address->ip >> 24 == 127 || address->ip == gateway.address.ip;
-  }
-  return host.find('.') == std::string_view::npos || host.ends_with(".localhost") ||
-         host.ends_with(".test");
-}
-
-// Left to its defaults, nginx adds no header and rewrites Host, but it asks by HTTP/1.0.
 bool may_be_proxied(const RequestHead& request, const cluster::Node& gateway) {
   constexpr std::string_view kPlain = "http://";
   const std::string_view url = gateway.public_url;
-  return request.version() < 11 || !may_be_this_machine(request["Host"], gateway) ||
-         std::ranges::any_of(
-             kProxyHeaders, [&](auto name) { return request.count(name) > 0; }) ||
-         (url.starts_with(kPlain) && !may_be_this_machine(url.substr(kPlain.size()), gateway));
+  const std::string own_ip = gateway.address.host();
+  const auto header = [&](const char* name) { return std::string(request[name]); };
+  return net::shows_a_proxy(request.version() < 11, header, own_ip) ||
+         (url.starts_with(kPlain) && !net::may_be_this_machine(url.substr(kPlain.size()), own_ip));
 }
 
 }  // namespace
