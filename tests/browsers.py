@@ -102,6 +102,26 @@ class Page:
         self.driver.get("about:blank")
         self.driver.get(self.site + path)
 
+    def reload_with(self, entry):
+        """As if the tab had been closed when that was in its history."""
+        self.driver.execute_script("history.replaceState(arguments[0], '');"
+                                   "history.replaceState = () => {}", entry)
+        self.driver.refresh()
+
+    @contextlib.contextmanager
+    def with_script(self, source):
+        """It runs in each page that is loaded, before the page's own."""
+        added = self.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument",
+                                            {"source": source})
+        try:
+            yield
+        finally:
+            self.driver.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", added)
+
+    def position(self):
+        """The frame that the page believes it shows, in any kind of film."""
+        return int(self.one("#picture").get_attribute("data-frame") or 0)
+
     def shoot(self, name):
         self.driver.save_screenshot(str(self.folder / f"{name}.png"))
 
@@ -185,7 +205,8 @@ class Page:
     def all_in_view(self):
         return self.driver.execute_script("""
           const parts = document.querySelectorAll(
-            '#picture, #seek, #remote :is(button:not(#live[hidden]), input, ' +
+            '#player:not(.plain) #picture, .plain #plain, #seek, ' +
+            '#remote :is(button:not(#live[hidden], .plain .needs-box), input, ' +
             'select:not([hidden]))');
           return [...parts].every((part) => {
             const {left, top, width, height, right, bottom} = part.getBoundingClientRect();

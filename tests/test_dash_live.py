@@ -69,3 +69,43 @@ def test_a_stale_live_button_keeps_the_saved_place(cluster, tmp_path):
         wait_until(lambda: "programme is over" in page.text("#problem")[0])
         page.one("#player[data-state=playing]")
         assert 4 * FPS <= wait_until(page.frame) < listed(cluster)["frames"] - 1
+
+
+def test_a_paused_page_follows_the_programme_and_its_live_button_keeps_the_place(cluster, tmp_path):
+    """In a protected film and a clear one. The button is pressed as by a page that has yet to
+    hear of the end."""
+    def pause_and_reload(subscriber):
+        driver.switch_to.new_window("window")
+        page.visit(f"/#token={token(cluster, subscriber)}")
+        page.press("#films .start", "playing")
+        wait_until(lambda: page.position() > FPS)
+        page.press("#toggle", "paused")
+        place = page.position()
+        driver.refresh()
+        wait_until(page.one("#live").is_displayed)
+        return driver.current_window_handle, place
+
+    with chromium() as driver:
+        page = Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", tmp_path)
+        window, _ = pause_and_reload(1)
+        page.press("#live", "playing")
+        wait_until(lambda: page.position() > 8 * FPS)
+        page.seek(FPS)
+        wait_until(lambda: page.position() < 4 * FPS)
+        page.press("#toggle", "paused")
+        windows = [(window, page.position())]
+        cluster.kvod("titles", "unprotect", TITLE)
+        wait_until(lambda: not driver.execute_script(
+            IS_RECORDING.replace(".recording", ".protected"), token(cluster, 1)))
+        windows.append(pause_and_reload(2))
+        page.shoot("paused-in-a-programme")
+        cluster.kvod("capture", "stop", TITLE)
+        wait_until(lambda: not driver.execute_script(IS_RECORDING, token(cluster, 1)))
+        for window, place in windows:
+            driver.switch_to.window(window)
+            wait_until(lambda: int(page.one("#seek").get_attribute("max")) + 1
+                       == listed(cluster)["frames"] and not page.one("#live").is_displayed())
+            driver.execute_script("live.hidden = false; live.disabled = false; live.click()")
+            wait_until(lambda: "programme is over" in page.text("#problem")[0])
+            page.one("#player[data-state=playing]")
+            assert abs(wait_until(lambda: page.position() - place)) < 4 * FPS

@@ -118,10 +118,10 @@ def test_without_https_the_page_resumes_in_the_browsers_own_player(cluster, page
     wait_until(lambda: video.get_property("currentTime") > place / FPS + 1)
     page.shoot("plain")
     assert page.driver.execute_script("return plain.played.start(0)") == approx(place / FPS, abs=1)
-    assert page.driver.execute_script("return [...plain.textTracks].map(({label}) => label)") == [
-        "English", "French", "English (forced)"]
-    assert wait_until(lambda: page.driver.execute_script(
-        "return [...plain.textTracks[2].cues ?? []].map(({text}) => text)")) == ["EXIT"]
+    assert page.text("#subtitles option") == [
+        "No subtitles", "English subtitles", "French subtitles"]
+    page.seek(9 * FPS)
+    wait_until(lambda: page.text("#cues p") == ["EXIT"])
 
 
 def test_with_b_frames_the_script_gives_hls_js_the_films_clock(cluster, tmp_path):

@@ -147,7 +147,7 @@ def test_the_page_plays_it_by_eme(cluster, tmp_path):
         page.one("#unfinished .resume").click()
         assert video.watch_past(place + FPS)[0] >= place - 1
         assert video.run("return Boolean(video.mediaKeys)")
-        page.all("#plain + select option")[1].click()
+        page.all("#audio option")[1].click()
         wait_until(lambda: abs(video.run(READ_PITCH) - TONES_HZ[1]) < 50)
         video.run("video.currentTime = 108")
         video.watch_past(109 * FPS)
@@ -173,12 +173,12 @@ def test_a_reload_goes_on_with_a_renamed_film_whose_name_another_has_taken(clust
         page.visit(f"/#token={token(cluster, next(subscribers), '--film', 'almanac-12')}")
         page.one("#films .resume").click()
         assert round(length()) == 12
-        playing = driver.execute_script("return history.state") | {"rest": False}
+        page.one("#player[data-state=playing]")
+        page.press("#toggle", "paused")
         cluster.kvod("titles", "rename", "Almanac", "Annals")
         publish(4)
-        driver.execute_script("document.getElementById('plain').onpause = null;"
-                              "history.replaceState(arguments[0], '')", playing)
         driver.refresh()
+        page.one("#toggle").click()
         assert round(length()) == 12
 
 

@@ -334,7 +334,7 @@ def test_a_skip_while_a_tab_reconnects_is_later_than_what_another_screen_did(clu
     assert lost_at + 10 * FPS <= page.frame() < 2000
 
 
-def test_a_reload_goes_on_with_a_renamed_film_and_by_name_once_that_is_purged(
+def test_a_reload_goes_on_with_a_renamed_film_and_with_no_other_once_that_is_purged(
         cluster, page, tmp_path):
     cluster.kvod("ingest", make_small_film(tmp_path / "Almanac.mp4", 120))
     page.visit(f"/#token={token(cluster, 23)}")
@@ -354,11 +354,13 @@ def test_a_reload_goes_on_with_a_renamed_film_and_by_name_once_that_is_purged(
     cluster.kvod("titles", "retire", "Annals")
     cluster.kvod("titles", "purge", "Annals", "--force")
     page.one("#player[data-state=closed]")
-    assert with_pass["pass"] and not page.driver.execute_script("return history.state.pass")
-    page.driver.execute_script("history.replaceState(arguments[0], '')", with_pass)
-    page.driver.refresh()
-    wait_until(lambda: page.text("#clock")[0].endswith("/ 0:00:30"))
-    page.one("#player[data-state=playing]")
+    assert with_pass["memory"]["pass"]
+    assert not page.driver.execute_script("return history.state.memory.pass")
+    page.reload_with(with_pass)
+    page.one("#player[data-state=closed]")
+    page.seek(50)
+    page.says("this film is no longer offered")
+    assert not page.all("#notices .admitted")
 
 
 def test_a_renamed_film_goes_on_after_a_reconnection(cluster, page):
@@ -435,7 +437,7 @@ def test_the_plain_player_says_when_it_leaves_and_why_it_was_stopped(cluster, pa
         wait_until(lambda: abs((stored_place(cluster, 11) or 0) - left_at) < 3)
         play(12)
         cluster.kvod("subscriber", "block", 12)
-        wait_until(lambda: "the account is blocked" in page.one("#problem").text)
+        wait_until(lambda: "the account is blocked" in page.text("#state")[0])
         page.shoot("plain-blocked")
     finally:
         page.driver.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", script)

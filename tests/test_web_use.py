@@ -191,11 +191,9 @@ def test_live_on_a_list_that_is_out_of_date_keeps_the_place(cluster, page, subsc
     page.visit(f"/#token={token(cluster, subscriber)}")
     page.one("#unfinished li")
     page.driver.execute_script("""
-      const {json} = Response.prototype;
-      Response.prototype.json = async function () {
-        const list = await json.call(this);
-        for (const title of list.titles) title.recording = !new URL(this.url).searchParams.get('q');
-        return list;
+      const {text} = Response.prototype;
+      Response.prototype.text = async function () {
+        return (await text.call(this)).replaceAll('"recording":false', '"recording":true');
       };
       document.getElementById('search').oninput();""")
     page.press(f"{FILM} .live", "playing")
@@ -352,12 +350,13 @@ def test_over_plain_http_from_another_host_the_browsers_own_player_plays(cluster
     assert not run("return isSecureContext")
     page.one(f"{FILM} .start").click()
     wait_until(lambda: run("return plain.currentTime > 1"))
-    page.driver.execute_async_script("plain.addEventListener('pause', arguments[0]); plain.pause()")
+    run("plain.pause()")  # as a headset does
+    page.says("Paused")
     page.driver.refresh()
-    button = page.one("#go-on")
+    page.says("Paused")
     assert run("return plain.paused && !plain.src")
     assert not run("return performance.getEntries().some(({name}) => name.includes('/hls/'))")
-    button.click()
+    page.one("#toggle").click()
     wait_until(lambda: run("return !plain.paused && plain.currentTime > 1"))
 
 
@@ -428,8 +427,8 @@ def test_forward_does_not_go_on_in_another_film_that_has_taken_the_name(cluster,
     cluster.kvod(*ingest, "tuesday", make_small_film(cluster.folder / "tuesday.mp4", seconds=21))
     reload_until(page, lambda: page.text("#films h2")[:2] == ["1 bulletin", "2 bulletin"])
     page.driver.forward()
-    page.press("#toggle", "closed")
-    assert "another film" in page.text("#state")[0]
+    page.press("#toggle", "playing")
+    assert "of 0:00:20" in page.text("#notices .admitted")[0]
 
 
 def test_a_reload_takes_the_player_that_the_films_protection_now_needs(cluster, playing):

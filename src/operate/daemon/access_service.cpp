@@ -262,7 +262,7 @@ class AccessService final : public Service {
     const BlockIndex hole =
         viewer.sent.first_absent(cadence.block_of(cadence.frame_at(viewer.position)));
     const BlockRange ahead = (viewer.sent & BlockRange{hole, kLastBlock}).hull();
-    return {{"subscriber", session.subscriber},
+    return {{"subscriber", raw(session.subscriber)},
             {"screen", session.screen},
             {"box", session.box.to_string()},
             {"title", name_of(viewer.title)},

@@ -130,9 +130,17 @@ function offerTitles(access) {
   byId('popular').replaceChildren(...names.map((name) => html('option', { value: name })));
 }
 
+// The catalog's search ignores case and accents. A name that is typed in full comes first.
+async function titleMeant(typed) {
+  const { titles } = await fetchJson('api/titles', { q: typed }, credential('admin')).catch(() => ({ titles: [] }));
+  const names = titles.map(({ name }) => name);
+  const isTyped = (name) => name.localeCompare(typed, undefined, { sensitivity: 'base' }) === 0;
+  return names.includes(typed) ? typed : names.find(isTyped) ?? names[0] ?? typed;
+}
+
 async function refresh() {
-  const title = byId('chosen').value || mostWatched;
-  const survey = await fetchJson('/api/console', { title }, credential('admin'));
+  const title = byId('chosen').value ? await titleMeant(byId('chosen').value) : mostWatched;
+  const survey = await fetchJson('api/console', { title }, credential('admin'));
   const answering = survey.nodes.filter((node) => node.budget);
   answering.forEach(remember);
   const servers = answering.filter((node) => node.role === 'server');
@@ -163,7 +171,8 @@ function markStale() {
 
 async function keepRefreshing() {
   const error = await refresh().catch((failure) => failure);
-  showProblem(error?.message ?? '');
+  const isWrong = error?.unauthorized && credential('admin');
+  showProblem(isWrong ? "That is not the cluster's admin password." : error?.message ?? '');
   byId('sign-in').hidden = !error?.unauthorized;
   if (!error?.unauthorized) setTimeout(keepRefreshing, REFRESH_MS);
 }

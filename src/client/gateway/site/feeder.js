@@ -1,35 +1,21 @@
 // Feeds a video element one track of a DASH manifest, by Media Source Extensions.
 
+import { sleep } from './page.js';
+
 const AHEAD_S = 8;
 const KEPT_BEHIND_S = 30;
 const ROUNDING_S = 0.001;
 const LOOK_EVERY_MS = 100;
 const RETRY_MS = 1000;
 
-const sleep = (ms) => new Promise((resolve) => { setTimeout(resolve, ms); });
-
-// Waits out a gateway's restart. Throws the gateway's own words if it refuses.
-export async function fetchBytes(url, options) {
-  for (; ; await sleep(RETRY_MS)) {
-    options.signal.throwIfAborted();
-    const answer = await fetch(url, options).catch(() => null);
-    if (answer && !answer.ok && answer.status < 500) {
-      const { status } = answer;
-      throw Object.assign(new Error(await answer.text()), { refused: status === 403, missing: status === 404 });
-    }
-    const bytes = answer?.ok && await answer.arrayBuffer().catch(() => null);
-    if (bytes) return bytes;
-  }
-}
-
 export function typeOf(track) {
   return `${track.getAttribute('mimeType')}; codecs="${track.querySelector('Representation').getAttribute('codecs')}"`;
 }
 
 export class Feeder {
-  // `track` is an AdaptationSet. `film` has the manifest's URL, and the length that can be had.
-  constructor(video, source, track, film) {
-    Object.assign(this, { video, track, film, next: null, hasAll: false });
+  // `track` is an AdaptationSet. `film` has the length that can be had, and whether that grows.
+  constructor(video, source, track, film, fetchBytes) {
+    Object.assign(this, { video, track, film, fetchBytes, next: null, hasAll: false });
     this.buffer = source.addSourceBuffer(typeOf(track));
     this.segmentSeconds = this.template('duration') / this.template('timescale');
   }
@@ -52,7 +38,7 @@ export class Feeder {
       const { grows } = this.film;
       await this.step(fetching.signal).catch(async (error) => {
         // A growing film may have ended before that segment, as its next manifest will say.
-        if (error.missing && grows) await sleep(RETRY_MS);
+        if (error.status === 404 && grows) await sleep(RETRY_MS);
         else if (!fetching.signal.aborted) throw error;
       });
       afterEach();
@@ -80,7 +66,7 @@ export class Feeder {
   }
 
   async append(name, signal) {
-    const bytes = await fetchBytes(new URL(name, this.film.url), { signal });
+    const bytes = await this.fetchBytes(name, signal);
     await this.change(() => this.buffer.appendBuffer(bytes));
   }
 

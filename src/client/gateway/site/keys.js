@@ -29,6 +29,7 @@ export function listenToKeys(signal) {
     clicked = null;
     if (!BUTTONS[key] || event.ctrlKey || event.metaKey || event.altKey || keepsKey(target, key)) return;
     event.preventDefault();
-    if (!event.repeat || isArrow(key)) byId(BUTTONS[key]).click();
+    const button = byId(BUTTONS[key]);
+    if ((!event.repeat || isArrow(key)) && !button.matches('.plain .needs-box')) button.click();
   });
 }

@@ -77,7 +77,7 @@ function drawBackdrop({ length, streams, rings }, x, right) {
 function moveDots(sessions, x) {
   const stride = Math.ceil(sessions.length / MAX_DOTS);
   const gone = new Set(dots.keys());
-  for (const session of sessions.filter(({ subscriber }) => subscriber % stride === 0)) {
+  for (const session of sessions.filter(({ subscriber }) => BigInt(subscriber) % BigInt(stride) === 0n)) {
     const key = dotKey(session);
     if (!gone.delete(key) && !dots.has(key)) {
       const dot = svg('circle', { r: 4 }, svg('title', {}, `subscriber ${session.subscriber}`));

@@ -5,30 +5,25 @@ import { clock } from './page.js';
 const AT_THE_EDGE_S = 2; // a start, and the page's own cushion
 
 export class LiveButton {
-  constructor(button, frameSeconds, jump) {
-    Object.assign(this, { button, frameSeconds, frame: 0, told: null });
+  constructor(button, onPress) {
+    Object.assign(this, { button, told: null });
     button.hidden = true;
-    button.onclick = () => button.hidden || jump(this.told.frames - 1);
+    button.onclick = () => button.hidden || onPress();
   }
 
-  // From a notice of the box's. The edge moves on at normal speed from then.
-  follow({ live_edge: edge, frames }) {
-    this.told = { edge, frames, at: performance.now() };
-    if (!this.timer) this.timer = setInterval(() => this.showAt(this.frame), 500);
+  // The edge moves on at normal speed from now.
+  follow(edge) {
+    this.told = { edge, at: performance.now() };
   }
 
-  showAt(frame) {
-    this.frame = frame;
+  showAt(frame, { frames, length_s: length }) {
     if (!this.told) return;
-    const edge = this.told.edge + (performance.now() - this.told.at) / 1000 / this.frameSeconds;
-    const behind = (edge - frame) * this.frameSeconds;
+    const edge = this.told.edge + (performance.now() - this.told.at) / 1000 * frames / length;
+    this.button.hidden = edge >= frames;
+    if (this.button.hidden) return;
+    const behind = (edge - frame) * length / frames;
     const label = behind < AT_THE_EDGE_S ? 'Live' : `Live: ${clock(behind)} behind`;
-    this.button.hidden = edge >= this.told.frames;
     this.button.disabled = behind < AT_THE_EDGE_S;
     if (this.button.textContent !== label) this.button.textContent = label;
-  }
-
-  close() {
-    clearInterval(this.timer);
   }
 }

@@ -2,6 +2,8 @@
 
 const PATIENCE_MS = 30000;
 
+export const sleep = (ms) => new Promise((resolve) => { setTimeout(resolve, ms); });
+
 export const byId = (id) => document.getElementById(id);
 
 function fill(node, attributes, children) {
@@ -55,6 +57,14 @@ export function remember(changes) {
   if (JSON.stringify(entry) !== JSON.stringify(history.state)) history.replaceState(entry, '');
 }
 
+// JavaScript would round a whole number of over 53 bits, such as a subscriber's, so that comes as a string.
+export function parseJson(text) {
+  const isRounded = (token) => /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token));
+  const stringOrNumber = /"(?:[^"\\]|\\.)*"|[-\d][-+.\deE]*/g;
+  return JSON.parse(text.replace(stringOrNumber, (token) => (isRounded(token) ? `"${token}"` : token)));
+}
+
+// Paths are relative, since a proxy may serve the gateway under a prefix.
 export async function fetchJson(path, query, secret) {
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
     headers: { Authorization: `Bearer ${secret}` },
@@ -67,5 +77,5 @@ export async function fetchJson(path, query, secret) {
     throw Object.assign(new Error(await response.text()),
       { answered: true, unauthorized, refused: unauthorized || response.status === 403 });
   }
-  return response.json();
+  return parseJson(await response.text());
 }

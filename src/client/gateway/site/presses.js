@@ -2,7 +2,7 @@
 // control that the first half has just put there. So a repeat counts only on the control that took
 // the first press, and only if that control is marked `data-repeats`.
 
-const CONTROLS = 'a, button, canvas, input, select, .poster';
+const CONTROLS = 'a, button, canvas, input, select, video, .poster';
 
 let firstPressed = null;
 

@@ -5,7 +5,8 @@
 //
 // before the film starts. The result has `filmTime()`, the picture's place in seconds, and `leave()`.
 // For any other player, of HLS or DASH, `hls` is null and `playlist` is any URL in the viewing's folder.
-window.reportToKvod = (video, hls, playlist = null) => {
+// The gateway's own page also uses `onAnswer`, `press` and `stop`.
+window.reportToKvod = (video, hls, playlist = null, onAnswer = () => {}) => {
   const REPORT_EVERY_MS = 1000;
   const LEAST_SEEK_S = 0.5; // a player makes smaller ones by itself
   const KEY_LASTS_MS = 10000; // by then the viewer may have gone to another screen
@@ -38,6 +39,7 @@ window.reportToKvod = (video, hls, playlist = null) => {
     const answer = await fetch(new URL(`${name}?${query}`, playlist), { keepalive: true })
       .then((response) => response.text()).catch(() => '');
     if (answer.trim() === 'ok') heard(told);
+    if (!listening.signal.aborted) onAnswer(answer.trim() === 'ok');
   }
 
   function heard(told) {
@@ -53,26 +55,33 @@ window.reportToKvod = (video, hls, playlist = null) => {
   }
 
   function endViewing() {
-    send('leave');
+    const sent = send('leave');
     playlist = clock = null;
+    return sent;
   }
 
   const reporter = setInterval(report, REPORT_EVERY_MS);
-  function leave() {
-    endViewing();
+  function stop() {
+    playlist = null;
     clearInterval(reporter);
     listening.abort();
   }
 
+  function leave() {
+    const sent = endViewing();
+    stop();
+    return sent;
+  }
+
   function press(key) {
-    if (clock === null || video.ended) return;
     pressed = { key: freshKey() === 'seek' ? 'seek' : key, at: Date.now() };
     report();
   }
 
-  on(video, 'play', () => press('play'));
-  on(video, 'pause', () => press('pause'));
-  on(video, 'seeking', () => Math.abs(video.currentTime - clock) >= LEAST_SEEK_S && press('seek'));
+  const heed = (key) => clock !== null && !video.ended && press(key);
+  on(video, 'play', () => heed('play'));
+  on(video, 'pause', () => heed('pause'));
+  on(video, 'seeking', () => Math.abs(video.currentTime - clock) >= LEAST_SEEK_S && heed('seek'));
   on(video, 'timeupdate', () => {
     if (video.played.length && !video.seeking) clock = video.currentTime;
   });
@@ -98,7 +107,7 @@ window.reportToKvod = (video, hls, playlist = null) => {
       playlist = frag.url;
     });
   }
-  return { filmTime, leave };
+  return { filmTime, leave, press, stop };
 };
 
 // DASH cannot tell a player where to begin. So a page fetches the manifest itself, and gives its

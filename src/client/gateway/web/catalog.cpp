@@ -55,10 +55,15 @@ std::string film_of(const Title& title) { return fmt::format("{:016x}", raw(titl
 
 }  // namespace
 
-std::optional<std::string> name_of_film(const std::string& film, const Library& library) {
+std::optional<Title> find_film(const std::string& film, const Library& library) {
   const auto is_it = [&](const Title& title) { return film_of(title) == film; };
   const std::vector<Title> found = library.search("", 0, 1, is_it).page;
-  return found.empty() ? std::nullopt : std::optional(found.front().name);
+  return found.empty() ? std::nullopt : std::optional(found.front());
+}
+
+std::optional<std::string> name_of_film(const std::string& film, const Library& library) {
+  const std::optional<Title> title = find_film(film, library);
+  return title ? std::optional(title->name) : std::nullopt;
 }
 
 nlohmann::json describe(const Title& title) {
@@ -84,6 +89,7 @@ nlohmann::json describe(const Title& title) {
           {"place_shift", title.place_shift},
           {"length_s", title.timeline.length()},
           {"recording", title.timeline.is_growing(auth::wall_now())},
+          {"live_edge", title.timeline.last_playable(auth::wall_now())},
           {"protected", title.protection.has_value()},
           {"audio_tracks", title.audio_tracks},
           {"audio_described", described},
@@ -100,11 +106,13 @@ nlohmann::json describe(const Title& title) {
 
 Response list_titles(const Url& url, std::string_view authorization, const Services& services) {
   std::function<bool(const Title&)> is_shown;
+  nlohmann::json answer;
   if (!auth::is_admin(services.keys.get(), authorization)) {
     const auto token = services.check_token(bearer(authorization));
     if (!token) return unauthorized(authorization, services);
     if (services.library.blocks(token->claim.subscriber)) return blocked();
     is_shown = std::bind_front(could_play, *token, services.date());
+    answer["screens"] = token->claim.screens();
   }
   if (!services.library.is_loaded()) {
     return Response::say(HttpStatus::service_unavailable, Library::kNotLoaded);
@@ -113,10 +121,17 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
   if (url.query.contains("skip") && !absl::SimpleAtoi(url.parameter("skip"), &skip)) {
     return Response::say(HttpStatus::bad_request, "skip must be a number");
   }
+  if (url.query.contains("film")) {
+    is_shown = [is_offered = is_shown, film = url.parameter("film")](const Title& title) {
+      return film_of(title) == film && (!is_offered || is_offered(title));
+    };
+  }
   const auto matches = services.library.search(url.parameter("q"), skip, kTitlesPerPage, is_shown);
   auto titles = nlohmann::json::array();
   for (const Title& title : matches.page) titles.push_back(describe(title));
-  return Response::of({{"total", matches.total}, {"titles", titles}});
+  answer["total"] = matches.total;
+  answer["titles"] = std::move(titles);
+  return Response::of(answer);
 }
 
 boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_view authorization,

@@ -9,11 +9,13 @@
 namespace kvod::gateway::web {
 
 nlohmann::json describe(const Title& title);
+// What was described as this `film`, if it is on view.
+std::optional<Title> find_film(const std::string& film, const Library& library);
 // The present name of what was described as this `film`, if it is on view.
 std::optional<std::string> name_of_film(const std::string& film, const Library& library);
 
-// One page of the titles that match the URL's words. With a token, only those that it
-// could play now; with the admin password, all.
+// One page of the titles that match the URL's words, or its `film`. With a token, only those that
+// it could play now; with the admin password, all.
 Response list_titles(const Url& url, std::string_view authorization, const Services& services);
 
 // The films that the token's household has begun, newest first. With `others` in the URL, those

@@ -42,19 +42,30 @@ using settop::Notice;
 
 constexpr std::size_t kMaxMessageBytes = 4096;
 constexpr std::string_view kSubtitles = "subtitles ";
+constexpr const char* kNoLongerOffered = "this film is no longer offered";
 constexpr Duration kTimeToOpen = 10s;
 // A page that has vanished keeps its box for this long. It is pinged halfway.
 constexpr Duration kLongestSilence = 20s;
 // The page's own cushion, and a round trip of up to a third of a second.
 constexpr box::Decoder kPageDecoder{.delay = 0.5, .capacity = 2};
+// What took this long on its way says nothing of the present. site/viewing.js has the same figure.
+constexpr Duration kLate = 2500ms;
+
+enum class Cause : std::uint8_t {
+  kViewer,
+  kReconnection,
+  kErrand,  // the page only has bookmarks to change, so the session neither plays nor saves a place
+};
 
 struct Opening {
   std::string token;
   std::string title;
   std::optional<FrameIndex> frame;
-  std::string pass;     // of a page that connects again
-  nlohmann::json film;  // as `describe` gave it, if the page has had a description
-  box::Opening cause = box::Opening::kChosen;
+  std::string pass;  // of a page that connects again
+  // As `describe` gave them, if the page has had a description.
+  std::string film;
+  std::string edition;
+  Cause cause = Cause::kViewer;
 };
 
 // The parser's own errors quote the text, and so would put the token in the log.
@@ -63,9 +74,12 @@ std::optional<Opening> parse_opening(const std::string& text) {
   if (!json.is_object() || !json["token"].is_string() || !json["title"].is_string()) return {};
   Opening opening{json["token"], json["title"]};
   if (json["frame"].is_number_integer()) opening.frame = json["frame"].get<FrameIndex>();
+  if (json["frame"] == "live") opening.frame = box::kLiveEdge;
   if (json["pass"].is_string()) opening.pass = json["pass"];
-  opening.film = json["film"];
-  if (json["reconnect"] == true) opening.cause = box::Opening::kReconnect;
+  if (json["film"].is_string()) opening.film = json["film"];
+  if (json["edition"].is_string()) opening.edition = json["edition"];
+  if (json["reconnect"] == true) opening.cause = Cause::kReconnection;
+  if (json["errand"] == true) opening.cause = Cause::kErrand;
   return opening;
 }
 
@@ -93,14 +107,17 @@ class Player final : public Outbox, public settop::Screen {
     socket_.set_option(beast::websocket::stream_base::timeout{kTimeToOpen, kLongestSilence, true});
     channel_->close_after(kTimeToOpen);
     co_await socket_.async_accept(upgrade, asio::use_awaitable);
-    if (!open(co_await read())) co_return;
+    const Time greeted_at = io::Loop::now();
+    const std::string opening = co_await read();
+    if (!open(opening, io::Loop::now() - greeted_at)) co_return;
     while (obey(co_await read())) {
     }
   }
 
   void tune(const Title& title) override {
     title_ = title.edition_id();
-    feed_.emplace(title);
+    timeline_ = title.timeline;
+    if (cause_ != Cause::kErrand) feed_.emplace(title);
   }
 
   void show(const box::FrameRun& run) override {
@@ -115,13 +132,20 @@ class Player final : public Outbox, public settop::Screen {
   }
 
   void recall(const box::Recalled& recalled) override {
-    send(nlohmann::json{{"event", "recalled"}, {"bookmarks", recalled.bookmarks}}.dump() + "\n");
+    say({{"event", "recalled"}, {"bookmarks", recalled.bookmarks}});
   }
 
   void tell(const Notice& notice) override {
     using enum Notice::Kind;
     if (notice.kind == kAdmitted || notice.kind == kClosed) {
       channel_->set_watching(notice.kind == kAdmitted);
+    }
+    if (notice.live) timeline_.extent = notice.live->extent;
+    // The box would start a programme that is over at its beginning, in place of the saved place.
+    if (notice.kind == kAdmitted && opens_live_ && !is_on_air()) {
+      feed_.reset();
+      session_->suspend();
+      return say({{"event", "over"}});
     }
     // The page drops the frames that it holds when the viewer's control takes effect.
     const bool effect =
@@ -134,14 +158,22 @@ class Player final : public Outbox, public settop::Screen {
     }
     if (notice.kind == kAdmitted) {
       session_->takes_film();
+      if (cause_ == Cause::kErrand) tuner_.press({settop::Press::Button::kPause});
       if (!session_->has_recalled()) tuner_.call(Deck::Signal::kRecall);
       told["screens"] = pass_.token.claim.screens();
       if (const auto title = services_.library.find(title_)) told["title"] = describe(*title);
     }
-    send(told.dump() + "\n");
+    say(told);
   }
 
  private:
+  void say(const nlohmann::json& notice) { send(notice.dump() + "\n"); }
+
+  // By the box's word, since this gateway's catalog may be out of date.
+  bool is_on_air() const {
+    return session_->live_edge(io::Loop::now()) < timeline_.time_of(timeline_.extent.last());
+  }
+
   asio::awaitable<std::string> read() {
     beast::flat_buffer message;
     co_await socket_.async_read(message, asio::use_awaitable);
@@ -159,9 +191,39 @@ class Player final : public Outbox, public settop::Screen {
     return refuse("the page sent a malformed message; reload it");
   }
 
-  bool open(const std::string& text) {
-    const auto opening = parse_opening(text);
+  // A page means its own film, whatever that is called now. Its frames count in one edition, and
+  // only a clear film can come this way, so it is told of a change instead, and asks again.
+  std::optional<Title> title_meant(const Opening& opening, const auth::Claim& claim,
+                                   std::optional<Title> granted) {
+    const auto is_changed = [&](const Title& title) {
+      return title.protection || describe(title)["id"] != opening.edition;
+    };
+    std::optional<Title> title =
+        granted ? std::move(granted) : find_film(opening.film, services_.library);
+    if (opening.edition.empty()) {
+      refuse_as_malformed();
+    } else if (!services_.library.is_loaded()) {
+      tell({.kind = Notice::Kind::kRefused,
+            .text = Library::kNotLoaded,
+            .refusal = box::Refusal::kStoreDown});
+    } else if (!title) {
+      refuse(kNoLongerOffered);
+    } else if (const auto why = services_.library.why_not(claim, *title, services_.date());
+               why && is_changed(*title)) {
+      refuse(*why);
+    } else if (is_changed(*title)) {
+      say({{"event", "changed"}, {"title", describe(*title)}});
+    } else {
+      return title;
+    }
+    return std::nullopt;
+  }
+
+  bool open(const std::string& text, Duration on_its_way) {
+    auto opening = parse_opening(text);
     if (!opening) return refuse_as_malformed();
+    // The viewer may have gone to another screen since. The page finds out, and asks again.
+    if (!opening->film.empty() && on_its_way >= kLate) return false;
     // A viewing goes on after its token has expired.
     const std::optional<Pass> pass = Pass::parse(opening->pass, services_.keys.get());
     auto token = auth::Token::parse(opening->token);
@@ -173,38 +235,51 @@ class Player final : public Outbox, public settop::Screen {
     const auto granted = goes_on ? auth::Grant::read(pass->grant) : std::nullopt;
     const std::optional<Title> listed =
         granted ? services_.library.find(granted->title) : services_.library.find(opening->title);
-    // Once the page's own film is off view, its name means whatever has it now.
-    const auto is_its_own = [&](const Title& title) {
-      return describe(title)["film"] == opening->film;
-    };
-    if (listed && !opening->film.is_null() && !is_its_own(*listed) &&
-        services_.library.search("", 0, 0, is_its_own).total > 0) {
-      return refuse("another film has this name now; choose yours from the list");
+    const bool is_protected = listed && listed->protection;
+    if (!opening->film.empty() && (!granted || is_protected)) {
+      const std::optional<Title> meant =
+          title_meant(*opening, token->claim, granted ? listed : std::nullopt);
+      if (!meant) return false;
+      opening->title = meant->name;
+    } else if (is_protected) {
+      return refuse(Protection::kOnlyEncrypted);
     }
-    if (listed && listed->protection) return refuse(Protection::kOnlyEncrypted);
+    // An errand with no grant would be a new viewing, which stops its screen's older ones.
+    if (opening->cause == Cause::kErrand && !granted) return refuse("this viewing is over");
 
     channel_->keep_open();
+    cause_ = opening->cause;
+    opens_live_ = opening->frame == box::kLiveEdge;
     pass_.token = *token;
     session_.emplace(
         goes_on ? PlayerSession::Order{.grant = pass->grant} : PlayerSession::Order{opening->title},
         tuner_, *this);
     tuner_.plug({.token = *token,
                  .decoder = kPageDecoder,
+                 .owner_names_place = cause_ == Cause::kErrand,
                  .passes_film_on_clear = true,
                  .video = {.uhd = true}},
                 std::shared_ptr<Screen>(shared_from_this(), &*session_), channel_->get_executor());
-    session_->open(io::Loop::now(), opening->frame, opening->cause);
+    session_->open(io::Loop::now(), opening->frame,
+                   cause_ == Cause::kViewer ? box::Opening::kChosen : box::Opening::kReconnect);
     return true;
   }
 
+  // A line is "FRAME@STAMP+AGE PRESS": the picture, when the line was sent, and how long before
+  // that the viewer pressed the key that led to it. All but the frame may be left out.
   bool obey(const std::string& text) try {
     using Halves = std::pair<std::string, std::string>;
     const auto [head, line] = Halves(absl::StrSplit(text, absl::MaxSplits(' ', 1)));
-    const auto [number, stamp] = Halves(absl::StrSplit(head, absl::MaxSplits('@', 1)));
+    const auto [number, times] = Halves(absl::StrSplit(head, absl::MaxSplits('@', 1)));
+    const auto [stamp, age] = Halves(absl::StrSplit(times, absl::MaxSplits('+', 1)));
     Duration delay{};
     if (std::uint32_t ms = 0; !stamp.empty()) {
       if (!absl::SimpleAtoi(stamp, &ms)) return refuse_as_malformed();
       delay = transit_.delay_of(io::Loop::now(), std::chrono::milliseconds(ms));
+    }
+    if (std::uint32_t ms = 0; !age.empty()) {
+      if (!absl::SimpleAtoi(age, &ms)) return refuse_as_malformed();
+      delay += std::chrono::milliseconds(ms);
     }
     FrameIndex frame = 0;
     if (!absl::SimpleAtoi(number, &frame)) return refuse_as_malformed();
@@ -218,8 +293,14 @@ class Player final : public Outbox, public settop::Screen {
     }
     const auto press = line.empty() ? std::nullopt : std::optional(settop::Press::parse(line));
     session_->spoke(io::Loop::now());
-    if (frame >= 0) session_->shows(frame);
-    if (press) session_->press(*press, delay);
+    // Neither a picture that is being held nor one of long ago shows that this screen plays now.
+    const bool may_play = delay < kLate && press != settop::Press{settop::Press::Button::kPause};
+    if (frame >= 0) may_play ? session_->shows(frame) : tuner_.call(Deck::Showing{frame});
+    if (press && press->button == settop::Press::Button::kLive && !is_on_air()) {
+      say({{"event", "over"}});
+    } else if (press) {
+      session_->press(*press, delay);
+    }
     return true;
   } catch (const UsageError&) {
     return refuse_as_malformed();
@@ -246,6 +327,9 @@ class Player final : public Outbox, public settop::Screen {
   std::optional<Feed> feed_;
   Pass pass_;  // as the page has it
   TitleId title_{};
+  Timeline timeline_;
+  Cause cause_ = Cause::kViewer;
+  bool opens_live_ = false;
   bool reading_subtitles_ = false;
 };
 
