@@ -1,5 +1,4 @@
 // One member that is damaged or hangs, and whose guard has not found that out by itself.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
@@ -171,25 +170,49 @@ TEST_F(OneBadMember, IsNotConfirmedByItsCopyBeforeThatHasBeenChecked) {
   EXPECT_EQ(client.read(key_).value().value, value_);
 }
 
-// Member 1 becomes a copy of member 0, and both have a flipped bit.
-void damage_a_member_and_its_copy(auto& store, const std::string& stored) {
+// Member 1 becomes a copy of member 0.
+void stop_as_a_copy_without_the_third(auto& store) {
   store.kill(2);
   store.leader();
   store.stop(1);
   const fs::path copy = store.scratch("db");
   fs::copy_file(store.database(1), copy);
   fs::rename(copy, store.database(1));
+}
+
+// Both have a flipped bit.
+void damage_a_member_and_its_copy(auto& store, const std::string& stored) {
+  stop_as_a_copy_without_the_third(store);
   for (const std::size_t member : {0, 1}) flip_last_byte_of(store.database(member), stored);
   store.start(1);
 }
 
-TEST_F(OneBadMember, ExpectedToFailIsNotConfirmedByItsCopyWhereNoChecksumShowsTheDamage) {
+TEST_F(OneBadMember, IsNotConfirmedByItsCopyWhereNoChecksumShowsTheDamage) {
   const std::string note = "a plain note, with no checksum";
   client_.commit({put(key_, note)});
   store("later", "so that each member has committed the note too");
   damage_a_member_and_its_copy(store_, note);
-  const bool is_right = client_.read(key_).value().value == note;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right), "is_right");
+  await([&] { return report_of(1).data == Data::kSound; });  // as far as two members can tell
+  EXPECT_THROW(Client(store_.config(), 2s).read(key_), Unanswered);
+  EXPECT_THAT(troubles_of(store_.probe(), 1).at(0).sentence, HasSubstr("is a copy"));
+
+  store_.start(2);
+  await([&] { return report_of(1).data != Data::kSound; });
+  try {
+    EXPECT_EQ(Client(store_.config(), 5s).read(key_).value().value, note);
+  } catch (const Unanswered&) {
+    SUCCEED() << "nothing shows which of two databases is right";
+  }
+}
+
+TEST_F(OneBadMember, WhoseDiskIsLostWhileAnotherIsACopyMayComeBackEmpty) {
+  store(key_, value_);
+  stop_as_a_copy_without_the_third(store_);
+  store_.start(1);
+  await([&] { return report_of(1).data == Data::kSound; });
+  store_.wipe(2);
+  store_.start_all();
+  EXPECT_EQ(client_.read(key_).value().value, value_);
 }
 
 TEST_F(OneBadMember, IsNotConfirmedByItsCopyWhileTheThirdIsAway) {

@@ -20,7 +20,8 @@ struct MemberHealth {
   std::optional<GuardReport> guard;  // empty if that does not answer either
 
   bool is_sound() const { return guard && guard->data == GuardReport::Data::kSound; }
-  bool serves() const { return answers && is_sound() && !guard->stalled; }
+  bool keeps_up() const { return answers && is_sound() && !guard->stalled; }
+  bool serves() const { return keeps_up() && !guard->is_copy; }
 };
 
 inline constexpr Duration kQuickProbe = std::chrono::milliseconds(500);

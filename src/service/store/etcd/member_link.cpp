@@ -62,9 +62,9 @@ GuardReport::Data MemberLink::data(Duration age) {
   try {
     const GuardReport report = ask_guard(config_, address_, guard_deadline_, stop_);
     config_.latest_move->hear(report.placement);
-    // Until its first check, a copy would only repeat the word of its source.
-    const bool is_an_echo = report.is_copy && report.data == GuardReport::Data::kUnchecked;
-    data_ = is_an_echo ? GuardReport::Data::kDisputed : report.data;
+    // Until it has matched the third member too, a copy may only repeat its source's damage.
+    // Nor does damage that is found in it clear its source.
+    data_ = report.is_copy ? GuardReport::Data::kDisputed : report.data;
     shared.note(address_, {now, data_}, std::chrono::steady_clock::now());
     guard_deadline_ = std::clamp(3 * (std::chrono::steady_clock::now() - now), kGuardDeadline,
                                  kLongestGuardDeadline);

@@ -192,7 +192,8 @@ std::int64_t write_through(const StoreConfig& config, std::size_t member, Durati
 
 Verdict audit(const StoreConfig& config, std::size_t self, Duration patience,
               const std::stop_token& stop, const std::function<void()>& outvoted) {
-  if (config.members.size() == 1) return {Data::kSound};  // there is nothing to compare it with
+  // A lone member has nobody to compare its data with, nor to have copied it from.
+  if (config.members.size() == 1) return {.data = Data::kSound, .matches_both = true};
   try {
     return Audit(config, self, patience, stop).conclude(outvoted);
   } catch (const Error&) {

@@ -65,7 +65,7 @@ void require_others_to_hold_all(const std::vector<MemberHealth>& members, std::s
                                 bool is_leaving) {
   const bool can_be_asked = is_leaving && members[member].guard;
   for (const std::size_t other : others(member)) {
-    if (members[other].serves() || (waits_with_a_log(members[other]) && !can_be_asked)) continue;
+    if (members[other].keeps_up() || (waits_with_a_log(members[other]) && !can_be_asked)) continue;
     throw Error("store:{} is not moved, as it may hold the only copy of a save: store:{} is {}",
                 member, other, members[other].guard ? "not yet sound" : "down");
   }
