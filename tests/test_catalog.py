@@ -132,6 +132,19 @@ def test_a_sidecar_that_comes_later_describes_the_title_that_is_there(cluster, t
     assert title["licence_closes"] == CLOSED
 
 
+def test_a_description_gives_its_id_to_one_film_and_says_what_it_leaves_out(cluster, tmp_path):
+    for name in "bulletin", "weather":
+        cluster.kvod("ingest", make_small_film(tmp_path / f"{name}.mp4", 1), "--name", name)
+    sidecar = tmp_path / "guide.toml"
+    sidecar.write_text('id = "guide/9"\ntitle = "The News"\nepisode = 9')
+    said = cluster.kvod("titles", "describe", "bulletin", sidecar).stderr
+    assert "guide/9" in said and "The News" in said
+    [title] = editions(cluster, "bulletin")
+    assert (title["film_id"], title["aliases"]) == ("guide/9", ["bulletin"])
+    refusal = cluster.kvod("titles", "describe", "weather", sidecar, expect=1).stderr
+    assert "'bulletin' already has the id" in refusal
+
+
 def test_a_sidecar_that_corrects_the_name_describes_the_title_that_is_there(cluster, tmp_path):
     for folder in "first", "second":
         (tmp_path / folder).mkdir()

@@ -170,23 +170,31 @@ def mix_with_speech(pitch):
     return source(f"aevalsrc='{sides}':s=48000:d=2")
 
 
+def with_music(*streams):
+    """Left and right also share a sound, at a pitch that `heard` passes over."""
+    def wave(pitch):
+        return f"0.2*sin(2*PI*{pitch}*t)" + "+0.2*sin(2*PI*2300*t)" * (pitch in (300, 500))
+
+    return [source(f"aevalsrc='{'|'.join(map(wave, each))}':s=48000:d=2") for each in streams]
+
+
 @pytest.mark.parametrize("name, streams, wanted", [
     ("a.mxf", [mix_with_speech(pitch) for pitch in (700, 1100, 1300)],
      [[[300, pitch], [500, pitch]] for pitch in (700, 1100, 1300)]),
-    ("a.mxf", [mix_with_speech(700), *in_order("L+R C+LFE Ls+Rs")],
+    ("a.mxf", [mix_with_speech(700), *with_music(*in_order("L+R C+LFE Ls+Rs"))],
      [[[300, 700], [500, 700]], SURROUND]),
-    ("a.mxf", [(1700, 1900), SIX], [[[1700], [1900]], SURROUND]),
-    ("a.mxf", in_order("L+R C+LFE Ls+Rs Lt+Rt"), [SURROUND, [[1700], [1900]]]),
+    ("a.mxf", [(1700, 1900), *with_music(SIX)], [[[1700], [1900]], SURROUND]),
+    ("a.mxf", with_music(*in_order("L+R C+LFE Ls+Rs Lt+Rt")), [SURROUND, [[1700], [1900]]]),
     ("a.mxf", [mix_with_speech(700), mix_with_speech(1100), (0, 0), (0, 0)],
      [[[300, 700], [500, 700]], [[300, 1100], [500, 1100]], [[], []], [[], []]]),
     ("a.mkv", [SIX], [SURROUND]),
     ("a.mkv", monos(300, 500), [[[300]], [[500]]]),
     ("a.mkv", sides_with_speech(), [[[300, 700], [500, 700]]]),
-    ("a.mxf", monos(*SIX, 0, 0), [SURROUND]),
-    ("a.mov", monos(*SIX), [SURROUND]),
-    ("a.mxf", [SIX], [SURROUND]),
-    ("a.mxf", [(*SIX[:3], 0, 0, 0)], [[*SURROUND[:3], [], [], []]]),
-    ("a.mxf", [SIX[:2], SIX[2:4], SIX[4:]], [SURROUND]),
+    ("a.mxf", with_music(*monos(*SIX, 0, 0)), [SURROUND]),
+    ("a.mov", with_music(*monos(*SIX)), [SURROUND]),
+    ("a.mxf", with_music(SIX), [SURROUND]),
+    ("a.mxf", with_music((*SIX[:3], 0, 0, 0)), [[*SURROUND[:3], [], [], []]]),
+    ("a.mxf", with_music(SIX[:2], SIX[2:4], SIX[4:]), [SURROUND]),
     ("a.mxf", [(300, 500, 0, 0)], [STEREO]),
     ("a.mxf", [*sides_with_speech(), *monos(0, 0)], [[[300, 700], [500, 700]]]),
     ("a.mxf", monos(0, 300), [[[300]]]),
@@ -338,6 +346,16 @@ def test_pairs_of_a_studio_that_may_be_one_mix_are_tracks_once_each_is_chosen(be
     assert heard(made) == [STEREO, [[1700], [1900]], [[], []], [[], []]]
 
 
-@pytest.mark.xfail(strict=True, reason="these samples are also those of 5.1 in the usual order")
-def test_the_cinemas_order_is_found_where_the_channels_share_no_sound(bench):
-    assert heard(bench.ingest(master(bench / "a.mxf", *in_order("L C R LFE Ls Rs")))) == [SURROUND]
+@pytest.mark.parametrize("order, choice", [
+    ("L C R LFE Ls Rs", "1,3,2,4-6"), ("L+C+R+LFE+Ls+Rs", "1,3,2,4-6"),
+    ("L R C LFE Ls Rs", "1-6"), ("L+R C+LFE Ls+Rs", "1-6"), ("L+R+C+LFE+Ls+Rs", "1-6")])
+def test_six_channels_that_share_no_sound_may_be_in_either_order(bench, order, choice):
+    film = master(bench / "a.mxf", *in_order(order))
+    assert f"--sound {choice} for {order.replace('+', ' ')}" in bench.refusal(film)
+    assert heard(bench.ingest(film, "--sound", choice)) == [SURROUND]
+
+
+def test_dialogue_that_is_also_in_both_sides_does_not_pass_for_stereo(bench):
+    left, right = sides_with_speech()
+    film = master(bench / "a.mxf", left, (700,), right, *in_order("LFE Ls Rs"))
+    assert "--sound" in bench.refusal(film)

@@ -402,6 +402,23 @@ def test_a_rollback_to_another_length_that_nobody_was_asked_about_moves_no_place
     assert after["frame"] == before["frame"] + 300
 
 
+def test_a_bookmark_beyond_a_shorter_masters_end_is_listed_only_after_a_rollback(cluster, tmp_path):
+    def listed():
+        return cluster.json("subscriber", "show", 3)["positions"][0]["bookmarks"]
+
+    cluster.kvod("ingest", make_small_film(tmp_path / "whole.mp4", 33), "--name", "marked")
+    [first] = editions(cluster, "marked")
+    viewer = Watcher(cluster, 3, tmp_path / "seen.ts", "--start", 100, title="marked")
+    mark = viewer.press("bookmark", "bookmarked")
+    viewer.quit()
+    cluster.kvod("ingest", make_small_film(tmp_path / "brief.mp4", 3), "--name", "marked",
+                 "--id", "marked", "--replace", "--places", "keep")
+    assert listed() == []
+    cluster.kvod("titles", "retire", "marked")
+    cluster.kvod("titles", "unretire", first["id"])
+    assert listed() == [mark]
+
+
 def test_the_first_ingests_zone_holds_on_every_machine_and_after_a_restore(tmp_path):
     def closing(cluster, name, zone):
         cluster.environment["TZ"] = zone

@@ -302,6 +302,32 @@ TEST_F(Decisions, ExpectedToFailOnlyTheOperatorAddsALabelThatAnUnnotedSidecarMay
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(labels, ElementsAre("adult")), "kids");
 }
 
+TEST_F(Decisions, ADescriptionGivesAnIdInPlaceOfAProvisionalOneAlone) {
+  const FilmKey key = ingest({"News", 1}).film.key;
+  const Title title = describe(key, {.id = "p/9"}).title();
+  EXPECT_EQ(title.film_id, "p/9");
+  EXPECT_THAT(title.aliases, ElementsAre("News"));
+  EXPECT_EQ(describe(key, {.id = "p/10"}).title(), title);
+  EXPECT_EQ(ingest({"News", 1}).kind, Action::Kind::kKeep);
+  EXPECT_EQ(ingest({"other", 1, Metadata{.id = "p/9"}}).film.key, key);
+}
+
+TEST_F(Decisions, WhatIsLeftOutOfASidecarIsSaid) {
+  Film film = ingest({"a", 1, dune(0)}).film;
+  const auto notes_of = [&](const Metadata& sidecar) {
+    return apply_terms(GuideEntry(sidecar, {}, "UTC"), {}, Occasion::kDescription, film);
+  };
+  EXPECT_THAT(notes_of(dune(0)), ElementsAre());
+  EXPECT_THAT(notes_of({.id = "p/2", .name = "Sand", .year = 1984, .movie_md5 = "0123"}),
+              ElementsAre(HasSubstr("p/2"), HasSubstr("Sand"), HasSubstr("1984"),
+                          HasSubstr("not checked")));
+
+  Metadata corrected = dune(1);
+  corrected.name = "Dune: Part One";
+  EXPECT_THAT(ingest({"a", 1, corrected}).notes, ElementsAre(HasSubstr("Part One")));
+  EXPECT_THAT(ingest({"a", 1, corrected}).notes, ElementsAre());
+}
+
 TEST_F(Decisions, OnlyTheOperatorWidensAWindowThatAnUnnotedSidecarMayHaveHad) {
   const FilmKey key = ingest({"a", 1, closing_in(2090)}).film.key;
   const LicenceWindow ended = ingest({"a", 1, closing_in(2020)}).film.window.value;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/core/error.h"
+#include "base/core/unicode.h"
 #include "film/ingest/delivery/poster.h"
 #include "film/media/file.h"
 #include "service/store/catalog/catalog.h"
@@ -223,7 +224,10 @@ bool GuideEntry::may_narrow_description_of(const store::Film& film) const {
 }
 
 void GuideEntry::deliver_sidecar(store::Film& film, std::vector<std::string>& notes) const {
-  film.seen.insert(titled_checksum_);
+  const bool is_news = film.seen.insert(titled_checksum_).second && !film.editions.empty();
+  if (is_news && !is_outdated_for(film)) {
+    std::ranges::move(left_out_of(film), std::back_inserter(notes));
+  }
   switch (standing_with(film)) {
     case Standing::kOlderRevision:
       notes.emplace_back("its package has had a later revision, so this one changes nothing");
@@ -335,24 +339,65 @@ void GuideEntry::note_description(store::Film& film) const {
   film.described.set(std::move(all));
 }
 
-void GuideEntry::describe(store::Film& film) const {
+// As at ingest, an id that came from a name gives way to a real one, and stays an alias.
+void GuideEntry::describe_id(store::Film& film, std::vector<std::string>& notes) const {
+  const std::string id = canonical(sidecar_->id);
+  store::Identity identity = film.identity.value;
+  if (id.empty() || identity.origin == store::IdOrigin::kGiven) return;
+  store::Catalog::check_id(id);
+  if (identity.id != id) {
+    if (film.has_id(id)) return;
+    notes.push_back(fmt::format(R"(its id is now "{}", and "{}" stays an alias)", id, identity.id));
+    identity.aliases.push_back(std::exchange(identity.id, id));
+  }
+  identity.origin = store::IdOrigin::kGiven;
+  film.identity.set(identity);
+}
+
+std::vector<std::string> GuideEntry::left_out_of(const store::Film& film) const {
+  std::vector<std::string> notes;
+  const std::string id = canonical(sidecar_->id);
+  const std::string name = canonical(sidecar_->name);
+  if (!id.empty() && !film.has_id(id)) {
+    notes.push_back(fmt::format(R"(it keeps its id "{}", so a token for "{}" does not open it)",
+                                film.identity.value.id, id));
+  }
+  if (!name.empty() && name != canonical(film.name.value)) {
+    notes.push_back(fmt::format(
+        R"(it keeps its name, though its sidecar says "{}": see `kvod titles rename`)", name));
+  }
+  return notes;
+}
+
+std::vector<std::string> GuideEntry::describe(store::Film& film) const {
+  // A field that is added to Metadata stops this from compiling, until it is applied or noted here.
+  const auto& [id, name, about, year, window, labels, poster, clears_labels, written, package,
+               revision, movie_md5, run_time, protection] = sidecar_.value();
+  std::vector<std::string> notes;
+  describe_id(film, notes);
+  std::ranges::move(left_out_of(film), std::back_inserter(notes));
+  if (year != 0 && year != film.delivered.value.qualifiers.year) {
+    notes.push_back(fmt::format("the year {} is not kept: only ingest uses one", year));
+  }
+  if (!movie_md5.empty() || run_time) {
+    notes.emplace_back("its master is not checked against the package: only ingest does that");
+  }
   note_description(film);
-  film.about.set(sidecar_->about);
+  film.about.set(about);
   film.window.set(window_);
   Labels lapsed;
-  if (!sidecar_->labels.empty() || sidecar_->clears_labels) {
+  if (!labels.empty() || clears_labels) {
     film.own_labels.set({});
   } else {
     std::ranges::set_union(film.lapsed_labels.value, film.sidecar_labels.value,
                            std::back_inserter(lapsed));
   }
   film.lapsed_labels.set(lapsed);
-  film.sidecar_labels.set(sidecar_->labels);
+  film.sidecar_labels.set(labels);
   store::Delivered delivered = film.delivered.value;
-  if (film.has_id(sidecar_->id)) {
-    delivered.revision = std::max(delivered.revision, sidecar_->revision);
-  }
+  if (film.has_id(canonical(id))) delivered.revision = std::max(delivered.revision, revision);
   if (delivered != film.delivered.value) film.delivered.set(delivered);
+  return notes;
 }
 
 // To add a label one repeats the others, which does not make them one's own.

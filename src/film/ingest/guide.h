@@ -17,8 +17,9 @@ class GuideEntry {
   std::vector<std::string> deliver(store::Film& film) const;
   // The same, but the sidecar only narrows the window, once, and stays news for deliver().
   std::vector<std::string> deliver_in_doubt(store::Film& film) const;
-  // As `kvod titles describe` does: it is the operator's own word, and sets every part.
-  void describe(store::Film& film) const;
+  // As `kvod titles describe` does: it is the operator's own word, and sets every part. Returns
+  // a note for a new id, and for each field that it does not apply.
+  std::vector<std::string> describe(store::Film& film) const;
 
   bool is_older_revision_for(const store::Film& film) const;
   bool is_outdated_for(const store::Film& film) const;  // by its revision or its date
@@ -51,6 +52,8 @@ class GuideEntry {
   bool may_widen_window_of(const store::Film& film) const;
   bool is_later_revision_for(const store::Film& film) const;
   bool changes_window_of(const store::Film& film) const;
+  std::vector<std::string> left_out_of(const store::Film& film) const;  // its id and title
+  void describe_id(store::Film& film, std::vector<std::string>& notes) const;
   void note_description(store::Film& film) const;
   void deliver_sidecar(store::Film& film, std::vector<std::string>& notes) const;
   void apply_window_and_about(store::Film& film) const;

@@ -127,11 +127,8 @@ std::vector<std::string> apply_terms(const GuideEntry& guide, const ProtectionOr
   const std::vector<std::string> labels = film.labels();
   std::vector<std::string> notes;
   answer_calls_for_protection(guide, order, occasion, film, notes);
-  if (occasion == Occasion::kDescription) {
-    guide.describe(film);
-  } else {
-    std::ranges::move(guide.deliver(film), std::back_inserter(notes));
-  }
+  std::ranges::move(occasion == Occasion::kDescription ? guide.describe(film) : guide.deliver(film),
+                    std::back_inserter(notes));
   if (film.editions.empty()) return notes;  // a new film had no terms to compare
 
   if (!is_within(film.window.value, window)) notes.emplace_back("its licence window is now wider");

@@ -42,6 +42,13 @@ OrderedJson describe_screens(const store::Places& places, const Title* title) {
   return screens;
 }
 
+// Those that a shorter master has no frame for stay stored, for a rollback.
+std::vector<FrameIndex> bookmarks_within(const Title& title, const store::ViewingRecord& record) {
+  std::vector<FrameIndex> bookmarks = store::bookmarks_in(title, record.bookmarks);
+  std::erase_if(bookmarks, [&](FrameIndex frame) { return frame >= title.timeline.extent.end; });
+  return bookmarks;
+}
+
 // A title that has been purged is known only by its id.
 OrderedJson describe_viewing(TitleId id, const store::ViewingRecord& record, const Title* title) {
   const store::SavedPlace* saved = record.places.summary();
@@ -52,8 +59,7 @@ OrderedJson describe_viewing(TitleId id, const store::ViewingRecord& record, con
           {"position_s", frame && title != nullptr ? OrderedJson(title->timeline.time_of(*frame))
                                                    : OrderedJson()},
           {"saved_at", frame ? date_if_known(saved->saved) : OrderedJson()},
-          {"bookmarks",
-           title != nullptr ? store::bookmarks_in(*title, record.bookmarks) : record.bookmarks},
+          {"bookmarks", title != nullptr ? bookmarks_within(*title, record) : record.bookmarks},
           {"screens", describe_screens(record.places, title)}};
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <functional>
 
 #include "film/ingest/read/language.h"
@@ -137,6 +138,16 @@ bool belie_usual_order(Channels channels) {
   return (channels[kEffects].is_full_range() && show_surround(channels)) ||
          (left.carries(*channels[kCentre].meter) && !left.carries(*channels[1].meter) &&
           !channels[1].meter->carries(*channels[kCentre].meter));
+}
+
+// A centre has as much in common with one side as with the other. Whether that is clearly truer of
+// the third channel than of the second, which is the centre in the cinema's order.
+bool show_third_as_centre(Channels channels) {
+  constexpr double kMargin = 0.2;
+  const auto common = [&](std::size_t one, std::size_t other) {
+    return channels[one].meter->correlation_with(*channels[other].meter);
+  };
+  return std::abs(common(0, 1) - common(1, 2)) > std::abs(common(0, 2) - common(1, 2)) + kMargin;
 }
 
 // Whether a mono stream may hold the dialogue that the channels beside it lack. Compressed stereo
@@ -283,6 +294,13 @@ class Arranger {
       }
     }
     if (belie_usual_order(six)) refuse(six);
+    if (!show_third_as_centre(six)) {
+      throw Error(
+          "nothing says whether the centre of {0} is the third or the second: give --sound {1}-{2} "
+          "for L R C LFE Ls Rs, or --sound {1},{3},{4},{5}-{2} for L C R LFE Ls Rs",
+          name_of(six), six[0].number, six.back().number, six[kCentre].number, six[1].number,
+          six[kEffects].number);
+    }
     // Channels before these may be their true front, unless they have the dialogue too.
     std::vector<Channel> before = presumed_beside(six[0]);
     std::erase_if(before, std::not_fn(&Channel::is_sound));

@@ -126,10 +126,13 @@ bool ChannelMeter::sounds_like(const ChannelMeter& other) const {
   return heard > 0 && 10 * alike >= 9 * heard;
 }
 
+double ChannelMeter::correlation_with(const ChannelMeter& other) const {
+  const double energies = dot_product(trace_, trace_) * dot_product(other.trace_, other.trace_);
+  return energies > 0 ? dot_product(trace_, other.trace_) / std::sqrt(energies) : 0;
+}
+
 bool ChannelMeter::carries(const ChannelMeter& other) const {
-  return dot_product(trace_, other.trace_) >
-         kLeastCorrelation *
-             std::sqrt(dot_product(trace_, trace_) * dot_product(other.trace_, other.trace_));
+  return correlation_with(other) > kLeastCorrelation;
 }
 
 void measure(const AVFrame& frame, std::vector<ChannelMeter>& meters) {

@@ -20,6 +20,7 @@ class ChannelMeter {
   // Whether the two have much of their sound in common nearly all the time. The sides of a stereo
   // mix do, and two languages do not while anybody speaks.
   bool sounds_like(const ChannelMeter& other) const;
+  double correlation_with(const ChannelMeter& other) const;  // 0 if either is silent
   // Whether the other's sound is mixed into this one's, as a centre's is into each side of stereo.
   bool carries(const ChannelMeter& other) const;
 
