@@ -1,6 +1,8 @@
 #include "service/access/admission_control.h"
 
+#include "base/core/error.h"
 #include "service/access/rights.h"
+#include "service/sharing/shortage.h"
 
 namespace kvod::access {
 namespace {
@@ -18,7 +20,6 @@ constexpr Duration kIgnoreLeft = 100ms;  // short, as a roaming box may soon be 
 constexpr Duration kIgnoreReplaced = 2500ms;
 constexpr Duration kRefusalStands = 2500ms;
 constexpr Duration kLongestOpening = 30s;
-constexpr const char* kBusy = "the service is busy";
 
 TitleId registered_title(const Session& session) {
   return session.stage == Stage::kAdmitted ? session.title : TitleId{};
@@ -58,64 +59,90 @@ AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller
 AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller& caller,
                                                    const wire::Want& want, const Title& title,
                                                    const Session* live, bool busy) {
-  const std::optional<GrantEvidence> evidence =
-      gather_evidence(now, caller.claim, want, title, live);
-  if (!evidence) return Ignore{};
-  const store::Date date = boxes_.date(now);
-  const GrantFinding finding =
-      find_grant(want, caller.claim.subscriber, *evidence, store_.stop_list(), date);
-  const auto* held = std::get_if<auth::Grant>(&finding);
-  const auto* ended = std::get_if<Refusal>(&finding);
-  const bool proven = held != nullptr;
-  if (proven && evidence->verified) ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
-  const auto refuse = [&](wire::RefusalCode code, const std::string& text) -> Decision {
-    if (proven || !evidence->token_admits) return Refusal{code, text};
-    refuse_if_new(now, {caller, want.session(), title.id, {code, text}, want.recalled()});
-    return Ignore{};
-  };
-  const std::optional<Refusal> barred = check_newcomer(now, caller.claim, title);
-  if (ended != nullptr && (insists_on_its_grant(want) || (barred && want.has_current()))) {
-    return *ended;
-  }
-  // A box that is playing heeds only a code that ends its session.
-  if (barred && !proven) {
-    return refuse(want.has_current() ? wire::GRANT_ENDED : barred->code, barred->text);
-  }
-  auth::Grant grant = grant_for(want, held, !barred, date);
-  grant.title = title.edition_id();  // so it holds for every rendition
+  const std::optional<GrantEvidence> shown = gather_evidence(now, caller.claim, want, title, live);
+  if (!shown) return Ignore{};
+  using enum AdmissionEvidence::Time;
+  using Proof = AdmissionVerdict::Proof;
   const ScreenId screen = caller.claim.screen_id();
-  const bool goes_on =
-      proven && (want.has_current() || want.reconnects() || held->was_given_to(want.session()));
-  const bool known = goes_on || (!changes_film(now, screen, title.id, live) &&
-                                 (proven || takes_over(now, screen, title.film_key(), live)));
-  if (!known && want.refused_elsewhere()) return refuse(wire::NO_ROOM, "no earlier session here");
-  if (const auto sent = refused_.find(screen);
-      !known && sent != refused_.end() && sent->second.session == want.session()) {
-    if (waiting_room_.holds(screen, title.id)) return RepeatRefusal{sent->second.refusal};
-    return refuse(sent->second.refusal.code, sent->second.refusal.text);
+  const store::Date date = boxes_.date(now);
+  const auto sent = refused_.find(screen);
+  const AdmissionEvidence evidence{
+      .grant = find_grant(want, caller.claim.subscriber, *shown, store_.stop_list(), date),
+      .bar = check_newcomer(now, caller.claim, title),
+      .token_admits = shown->token_admits,
+      .memory = memory_of(now, screen, title, live),
+      .time = busy                            ? kForNobody
+              : waiting_room_.holds_back(now) ? kForHomecomings
+                                              : kForAll,
+      .was_refused = sent != refused_.end() && sent->second.session == want.session(),
+      .is_waiting = waiting_room_.holds(screen, title.id)};
+  const AdmissionVerdict verdict = judge_admission(want, evidence);
+
+  const auto* held = std::get_if<auth::Grant>(&evidence.grant);
+  if (held != nullptr && shown->verified) {
+    ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
+  }
+  if (verdict.proof == Proof::kMemory) ++counters_["takeovers"];
+  if (verdict.reason != Reason::kLetIn) {
+    return refuse(now, caller, want, title.id, evidence, verdict);
   }
 
-  const bool homecoming = proven && want.homecoming();
-  if (known ? busy && homecoming : busy || waiting_room_.holds_back(now)) {
-    ++counters_["refused_when_busy"];
-    if (known || !waiting_room_.holds(screen, title.id)) return refuse(wire::NO_ROOM, kBusy);
-    Refusal refusal{wire::NO_ROOM, kBusy, waiting_room_.add(now, screen, title.id)};
-    refused_[screen] = {want.session(), refusal, now + kRefusalStands};
-    return refusal;
-  }
   waiting_room_.let_in(screen);
-  if (!known) return Accept{Standing::kNewcomer, Stage::kApplying, grant};
-  const bool rests_on_signature = barred && proven && held->was_given_to(want.session());
-  if (homecoming) {
-    return Accept{Standing::kHomecoming, Stage::kReturning, grant, rests_on_signature};
+  Accept accept{verdict.standing, Stage::kApplying, grant_for(want, held, !evidence.bar, date)};
+  accept.grant.title = title.edition_id();  // so it holds for every rendition
+  if (verdict.proof == Proof::kMemory) {
+    // What the servers know of the session that this one takes over holds good, and the box must
+    // not wait for them while they are down: it would go and be refused.
+    accept.stage = was_registered(screen, title.id, live) ? Stage::kAdmitted : Stage::kTakingOver;
+  } else if (verdict.proof == Proof::kGrant) {
+    const bool comes_home = verdict.standing == Standing::kHomecoming;
+    accept.stage = comes_home ? Stage::kReturning : Stage::kAdmitted;
+    accept.rests_on_signature = evidence.bar && held->was_given_to(want.session());
+    accept.takes_up_stored_viewing =
+        !comes_home && shown->stored && shown->stored->viewing == accept.grant.viewing;
   }
-  // What the servers know of the session that this one takes over holds good, and the box must not
-  // wait for them while they are down: it would go and be refused.
-  const bool registered = proven || was_registered(caller.claim.screen_id(), title.id, live);
-  const bool is_stored = proven && evidence->stored && evidence->stored->viewing == grant.viewing;
-  return Accept{want.has_current() ? Standing::kAdmitted : Standing::kRebooted,
-                registered ? Stage::kAdmitted : Stage::kTakingOver, grant, rests_on_signature,
-                is_stored};
+  return accept;
+}
+
+AdmissionControl::Decision AdmissionControl::refuse(Time now, const auth::Caller& caller,
+                                                    const wire::Want& want, TitleId title,
+                                                    const AdmissionEvidence& evidence,
+                                                    const AdmissionVerdict& verdict) {
+  const ScreenId screen = caller.claim.screen_id();
+  Reason reason = verdict.reason;
+  Refusal refusal;
+  switch (verdict.reason) {
+    case Reason::kLetIn:
+      ensure(false, "a box that is let in is not refused");
+      break;
+    case Reason::kGrantEnded:
+      return std::get<Refusal>(evidence.grant);
+    case Reason::kBarred:
+      // A box that is playing heeds only a code that ends its session.
+      refusal = {want.has_current() ? wire::GRANT_ENDED : evidence.bar->code, evidence.bar->text};
+      break;
+    case Reason::kUnknownHere:
+      refusal.text = "no earlier session here";
+      break;
+    case Reason::kRefusedBefore: {
+      const Refused& sent = refused_.at(screen);
+      if (evidence.is_waiting) return RepeatRefusal{sent.refusal};
+      refusal = {sent.refusal.code, sent.refusal.text};
+      reason = sent.reason;
+      break;
+    }
+    case Reason::kBusy:
+      ++counters_["refused_when_busy"];
+      refusal.text = text_of(sharing::Shortage::kTime);
+      if (evidence.is_waiting && verdict.proof == AdmissionVerdict::Proof::kNone) {
+        refusal.retry_after = waiting_room_.add(now, screen, title);
+        refused_[screen] = {want.session(), refusal, reason, now + kRefusalStands};
+      }
+      break;
+  }
+  if (!verdict.needs_witnesses) return refusal;
+  refuse_if_new(now, {caller, want.session(), title, refusal, want.recalled()}, reason);
+  return Ignore{};
 }
 
 std::optional<Refusal> AdmissionControl::check_newcomer(Time now, const auth::Claim& claim,
@@ -241,10 +268,11 @@ bool AdmissionControl::remembers(Time now, ScreenId screen, FilmKey film,
          (past != past_.end() && now < past->second.admitted_until && past->second.film == film);
 }
 
-bool AdmissionControl::takes_over(Time now, ScreenId screen, FilmKey film, const Session* live) {
-  const bool known = remembers(now, screen, film, live);
-  if (known) ++counters_["takeovers"];
-  return known;
+AdmissionEvidence::Memory AdmissionControl::memory_of(Time now, ScreenId screen, const Title& title,
+                                                      const Session* live) const {
+  using enum AdmissionEvidence::Memory;
+  if (changes_film(now, screen, title.id, live)) return kWatchedAnotherFilm;
+  return remembers(now, screen, title.film_key(), live) ? kWatchedThisFilm : kNothing;
 }
 
 bool AdmissionControl::was_registered(ScreenId screen, TitleId title, const Session* live) const {
@@ -278,10 +306,10 @@ void AdmissionControl::register_in_store(Time now, const Session& session) {
   });
 }
 
-void AdmissionControl::refuse_if_new(Time now, const FinalRefusal& refusal) {
+void AdmissionControl::refuse_if_new(Time now, const FinalRefusal& refusal, Reason reason) {
   const ScreenId screen = refusal.caller.claim.screen_id();
   if (awaits_answer(screen)) return;
-  queries_[screen] = {refusal.title};
+  queries_[screen] = {.title = refusal.title, .reason = reason};
   registry_.ask(now, screen, refusal.title,
                 [=, this](Time then, Verdict verdict, const store::StoredGrant& grant) {
                   if (verdict == Verdict::kUnheard) {
@@ -325,10 +353,11 @@ bool AdmissionControl::vouch(Time now, const FinalRefusal& refusal,
 
 void AdmissionControl::make_final(Time now, const FinalRefusal& refusal) {
   const ScreenId screen = refusal.caller.claim.screen_id();
-  queries_.erase(screen);
+  const auto query = queries_.extract(screen);
+  const Reason reason = query ? query.mapped().reason : Reason::kLetIn;
   Refusal& sent = answers_.refusals.emplace_back(refusal).refusal;
-  if (sent.text == kBusy) sent.retry_after = waiting_room_.add(now, screen, refusal.title);
-  refused_[screen] = {refusal.session, sent, now + kRefusalStands};
+  if (reason == Reason::kBusy) sent.retry_after = waiting_room_.add(now, screen, refusal.title);
+  refused_[screen] = {refusal.session, sent, reason, now + kRefusalStands};
 }
 
 AdmissionControl::Answers AdmissionControl::take_answers(Time now) {

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "service/access/admission_verdict.h"
 #include "service/access/boxes.h"
 #include "service/access/grant_lookup.h"
 #include "service/access/grants.h"
@@ -14,10 +15,12 @@
 
 namespace kvod::access {
 
-// Decides on what standing a box may begin a session, and sees to it that only newcomers are
-// refused. It changes no session: it returns what should be done.
+// Gathers the evidence for `judge_admission`, and sees to it that only newcomers are refused. It
+// changes no session: it returns what should be done.
 class AdmissionControl {
  public:
+  using Reason = AdmissionVerdict::Reason;
+
   struct Ignore {};
   struct SendElsewhere {};
   struct Accept {
@@ -78,8 +81,9 @@ class AdmissionControl {
   // Tells the title's servers that the session is admitted, or the store if none of them is up.
   void register_session(Time now, const Session& session);
   // The box may have rebooted, so the servers and the store are first asked for its grant. Unless
-  // the refusal becomes final the box hears nothing, and its next Want is judged afresh.
-  void refuse_if_new(Time now, const FinalRefusal& refusal);
+  // the refusal becomes final the box hears nothing, and its next Want is judged afresh. `reason`
+  // is the door's: one that the account of room refuses had been let in.
+  void refuse_if_new(Time now, const FinalRefusal& refusal, Reason reason = Reason::kLetIn);
   // Asks whether the grant ended while its box was away. A silent store gives no answer.
   void check_grant(Time now, const Session& session);
   Answers take_answers(Time now);
@@ -117,7 +121,8 @@ class AdmissionControl {
   struct Query {
     TitleId title{};
     std::optional<store::StoredGrant> found;
-    Time until = kNever;  // while the search goes on
+    Time until = kNever;             // while the search goes on
+    Reason reason = Reason::kLetIn;  // of the refusal that waits for it
   };
 
   // A refusal that has been sent. The Wants that crossed it get the same answer: if one were
@@ -125,11 +130,16 @@ class AdmissionControl {
   struct Refused {
     std::uint64_t session = 0;
     Refusal refusal;
+    Reason reason{};
     Time until;
   };
 
   Decision judge(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
                  const Session* live, bool busy);
+  AdmissionEvidence::Memory memory_of(Time now, ScreenId screen, const Title& title,
+                                      const Session* live) const;
+  Decision refuse(Time now, const auth::Caller& caller, const wire::Want& want, TitleId title,
+                  const AdmissionEvidence& evidence, const AdmissionVerdict& verdict);
   const Title* new_successor_of(Time now, const Title& title) const;
   void register_in_store(Time now, const Session& session);
   // Empty while somebody is being asked.
@@ -143,12 +153,10 @@ class AdmissionControl {
   bool vouch(Time now, const FinalRefusal& refusal, const std::optional<store::StoredGrant>& found);
   void make_final(Time now, const FinalRefusal& refusal);
   FilmKey film_of(TitleId title) const;
-  // Whether the screen comes straight from another film. Room is held for one viewing, so it is
-  // then a newcomer, even to a film that it once left open.
+  // Whether the screen comes straight from another film.
   bool changes_film(Time now, ScreenId screen, TitleId title, const Session* live) const;
   // Whether the screen was watching this film here when it was last heard.
   bool remembers(Time now, ScreenId screen, FilmKey film, const Session* live) const;
-  bool takes_over(Time now, ScreenId screen, FilmKey film, const Session* live);
   bool was_registered(ScreenId screen, TitleId title, const Session* live) const;
   bool awaits_answer(ScreenId screen) const;
 
