@@ -48,4 +48,6 @@ The narrowed rule excused less than the first one, but 704a9876 excused nothing 
 
 **Cost.** The scenario breaks `refusal` 89 times again, with no link over half full. Its test had come with the excuse, and asserted it. `AServerShortOfTime.*` now requires that nothing else is broken there, and has the bug as expected to fail. Friday's ramp on 12 cores was not run again, and should break `refusal` as it did.
 
+**Cured since** by the last option: [such a refusal now says "busy"](one-account-of-room.md#admission-is-a-function), and the scenario keeps every promise. `Shortage.*` shows that a server with time says "full".
+
 `WantOfTime.*` has the first three histories. Four of its six tests fail with the narrowed rule.

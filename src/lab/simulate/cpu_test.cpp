@@ -104,25 +104,13 @@ TEST_F(FiniteCpus, ASlowServerRefusesWhatItCouldNotSend) {
 }
 
 // The one server runs out of processor time when the links are half full.
-class AServerShortOfTime : public FiniteCpus {
- protected:
-  const Verdict verdict_ =
+TEST_F(FiniteCpus, AServerShortOfTimeSaysThatTheServiceIsBusyAndKeepsEveryPromise) {
+  const Report report =
       run({"duration_s=30", "cluster.servers=1", "cluster.hub_size=1", "cluster.cpu_speed=0.02",
-           "audience.0.viewers=200", "audience.0.arrive_s=[0,28]"})
-          .verdict;
-};
-
-TEST_F(AServerShortOfTime, RefusesNewcomersAndBreaksNoPromiseButByCallingTheServiceFull) {
-  ASSERT_GT(after_.back().refusals, 0);
-  EXPECT_EQ(verdict_.too_light, "");
-  EXPECT_EQ(verdict_.broken(), verdict_.counts[raw(Promise::kRefusal)]) << verdict_.to_string();
-  for (const Violation& violation : verdict_.examples) {
-    EXPECT_THAT(violation.what, testing::HasSubstr("told that the service is full"));
-  }
-}
-
-TEST_F(AServerShortOfTime, ExpectedToFailKeepsEveryPromise) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(verdict_.passed()), "passed");
+           "audience.0.viewers=200", "audience.0.arrive_s=[0,28]"});
+  EXPECT_GT(after_.back().refusals, 0);
+  EXPECT_THAT(scratch_.history_text(), testing::HasSubstr("the service is busy"));
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
 }
 
 // Fifty streams nearly fill each one's processor.

@@ -83,7 +83,7 @@ class ServerNode final : public Node {
     *usage_.feedback += static_cast<double>(growth("feedback", status.feedback_datagrams));
     usage_.reserved = to_streams(status.load.reserved);
     usage_.filling = to_streams(status.load.filling);
-    usage_.room = to_streams(status.load.for_newcomers);
+    usage_.room = to_streams(status.load.for_anyone);
     usage_.groups = static_cast<double>(status.shared_streams);
     for (const auto& [event, total] : status.events) count(event, total);
   }

@@ -83,7 +83,7 @@ Rate Budget::ceiling(Priority priority) const {
   if (priority == Priority::kControl) {
     return std::min(unharmed + yielding_, usable - std::min(for_paused_, most_kept()));
   }
-  return unharmed - pool() - for_paused_;
+  return unharmed - pool() - for_paused_ - for_absent_;
 }
 
 }  // namespace kvod::capacity

@@ -65,6 +65,9 @@ class Budget {
   [[nodiscard]] Lease hold_start(StartRate rate);
   // What those who are paused will want back.
   void keep_for_paused(Rate streams) { for_paused_ = streams; }
+  // What those who have no session may come back for. It is kept only from newcomers.
+  void keep_for_absent(Rate streams) { for_absent_ = streams; }
+  Rate kept_for_absent() const { return for_absent_; }
 
   Rate streams() const { return streams_; }
   Rate reserved() const { return lasting_.peak(); }
@@ -89,6 +92,7 @@ class Budget {
   Rate for_failure_;
   Rate yielding_;
   Rate for_paused_;
+  Rate for_absent_;
   Ledger lasting_{std::chrono::milliseconds(250)};
   Ledger starts_{std::chrono::milliseconds(20)};
 };

@@ -46,10 +46,7 @@ void AccessPolicy::close(Time now, ViewerId id) {
 }
 
 void AccessPolicy::expect_back(Time now, ViewerId id) {
-  if (const Viewer* viewer = state_->find(id)) {
-    state_->plant_.reservations().expect_back(*viewer, now);
-    state_->plant_.service_groups().expect_back(*viewer, now);
-  }
+  if (const Viewer* viewer = state_->find(id)) state_->plant_.account().expect_back(*viewer, now);
 }
 
 void AccessPolicy::stood_still(Time now, Duration pause) {
@@ -254,7 +251,7 @@ AccessFigures AccessPolicy::figures(Time now) const {
   const capacity::Budget& budget = state_->plant_.budget();
   const Rate unleased = budget.streams() - budget.reserved() - budget.starting();
   return {.viewers = state_->viewers_.size(),
-          .absent_viewers = state_->plant_.reservations().absent_viewers(),
+          .absent_viewers = state_->plant_.account().absences().screens(),
           .waiting_controls = state_->requests_.waiting(),
           .rushed = state_->work_.is_rushed(now),
           .reserved_streams = budget.reserved() + budget.starting(),

@@ -67,6 +67,8 @@ struct Outlook {
   Seconds stream_worth = 0;  // the seconds of buffer that it would spend to save one
   bool lacks_a_server = false;  // it has lost or left one, whose streams the others have taken
   Rate paused;                  // the streams that its paused viewers will want of this server
+  Rate absent;                  // and those who may come back
+  AccessId hub{};               // the first of its nodes, which all answer for each other's viewers
 };
 
 // Some of the titles that a node has on flash: all whose marks are in this range, in order.
@@ -76,6 +78,18 @@ struct FlashPage {
   std::uint32_t first = 1;
   std::uint32_t last = 0;
   std::vector<std::uint32_t> marks;
+};
+
+// One node's viewers in one pool of room, each at its title's rate. Sharing and repair are left
+// out, so a viewer counts for the same at whichever node it turns up.
+struct Turnout {
+  Rate present;
+  Rate guests;  // of those
+  Rate absent;
+  Rate came;       // all who have come here already admitted, with no room kept, since it started
+  Rate forgotten;  // the room of those who are still missing from peers that have restarted
+
+  bool operator==(const Turnout&) const = default;
 };
 
 // How full an access node is, for its hub's account.
@@ -97,6 +111,9 @@ struct Occupancy {
   Rate sessions;     // the work of its own viewers, beside their streams
   Rate guests_work;  // streams included; not told
   Rate in_crowds;    // the streams that viewers who watch together would need apart; not told
+  Rate on_servers;   // what its viewers take of them, or will want back
+  Turnout turnout;
+  std::uint32_t life = 0;  // changes when the node restarts
 };
 
 // Access nodes have no links with each other, so a server passes this on.
@@ -123,16 +140,18 @@ struct ServiceGroupShare {
   // The whole seconds for which its oldest control has waited for a start, and for room.
   std::uint32_t start_waited = 0;
   std::uint32_t room_waited = 0;
+  Turnout turnout;
 
   bool operator==(const ServiceGroupShare&) const = default;
 };
 
 struct ServiceGroupReport {
-  static constexpr std::size_t kMostShares = 16;  // so that it fits a datagram
+  static constexpr std::size_t kMostShares = 12;  // so that it fits a datagram
 
   AccessId node{};
   std::vector<ServiceGroupShare> shares;
   std::vector<AccessId> peers;  // to whom a server is to pass it on
+  std::uint32_t life = 0;       // as in Occupancy
 };
 
 using ToServer =
@@ -152,6 +171,7 @@ struct Denied {
     kNoCopy,
     kStreamGone,
     kRevoked,  // it was granted, but the server's capacity has fallen
+    kNoTime,   // its processors can take no newcomer
   };
   FeedId feed{};
   Reason reason = Reason::kFull;
@@ -182,11 +202,13 @@ inline Duration review_interval(Rate streams) {
 struct Load {
   Rate reserved;
   Rate capacity;
-  Rate for_newcomers;    // still free
-  bool waiting = false;  // an admitted viewer waits for it, so its films take no newcomers
-  Rate lasting;          // what is reserved, but for starts
-  Rate free;             // for a failure, beside its pool; less than none once that is used too
-  Rate filling;          // sent for nodes to keep, and for no viewer yet; not told to them
+  Rate for_newcomers;       // still free
+  bool waiting = false;     // an admitted viewer waits for it, so its films take no newcomers
+  Rate lasting;             // what is reserved, but for starts
+  Rate free;                // for a failure, beside its pool; less than none once that is used too
+  Rate filling;             // sent for nodes to keep, and for no viewer yet; not told to them
+  bool lacks_time = false;  // so it has nothing for newcomers, whatever its link has
+  Rate for_anyone;          // `for_newcomers`, with what is kept for the absent; not told
 };
 
 using ToAccess =

@@ -95,7 +95,9 @@ class ServerPolicy::State {
 
   void on(Time /*now*/, AccessId node, const ServiceGroupReport& report) {
     for (const AccessId peer : report.peers) {
-      if (admission_.is_up(peer)) effects_.send(peer, ServiceGroupReport{node, report.shares});
+      if (admission_.is_up(peer)) {
+        effects_.send(peer, ServiceGroupReport{node, report.shares, {}, report.life});
+      }
     }
   }
 
@@ -322,9 +324,7 @@ Time ServerPolicy::deadline() const {
 
 Load ServerPolicy::load() const { return state_->admission_.load(); }
 
-Rate ServerPolicy::unbooked() const {
-  return std::max(Rate{}, state_->budget().free_for(Priority::kNewcomer));
-}
+Rate ServerPolicy::unbooked() const { return state_->admission_.unbooked(); }
 
 std::size_t ServerPolicy::bookkeeping() const {
   return state_->schedule_.all().size() * sizeof(Stream) +

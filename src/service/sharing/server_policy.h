@@ -52,7 +52,7 @@ class ServerPolicy {
   Time deadline() const;
 
   Load load() const;
-  // What newcomers could lease, if there were processor time for them.
+  // What newcomers could lease, if there were processor time for them and nobody were absent.
   Rate unbooked() const;
   // Roughly the bytes that its records take. It walks them all.
   std::size_t bookkeeping() const;

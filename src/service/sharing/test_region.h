@@ -83,6 +83,7 @@ class Region : ServerEffects {
     std::optional<Phase> picture;  // while it plays
     BlockSet received;
     bool refused = false;
+    std::string reason;
   };
 
   class Node : AccessEffects {
@@ -100,6 +101,7 @@ class Region : ServerEffects {
     std::map<ViewerId, Watcher> watchers;
     BlockSet buffer;     // what has come from the server, and has been in a ring ever since
     BlockSet forwarded;  // in this tick
+    bool is_down = false;
 
    private:
     void send(ServerId /*server*/, const ToServer& message) override {
@@ -113,8 +115,9 @@ class Region : ServerEffects {
       if (watcher.wanted.mode != Mode::kPlay) return;
       watcher.picture = Phase::passing(kFilm.timeline.time_of(watcher.wanted.frame), now);
     }
-    void refused(Time /*now*/, ViewerId viewer, std::string_view /*reason*/) override {
+    void refused(Time /*now*/, ViewerId viewer, std::string_view reason) override {
       watchers.at(viewer).refused = true;
+      watchers.at(viewer).reason = reason;
     }
     void crowded_out(Time /*now*/, ViewerId /*viewer*/) override {}
 
@@ -144,9 +147,16 @@ class Region : ServerEffects {
     if (watcher.command > 1) return nodes[node].policy.control(now, id, watcher.wanted);
     nodes[node].policy.open(now, id, kFilm, standing,
                             {.buffer = from_stream_seconds(memory),
+                             .home = home,
                              .repair_share = 0,
+                             .service_group = service_group,
                              .screen = {SubscriberId(viewer), 0}},
                             watcher.wanted);
+  }
+
+  void kill(int node) {
+    nodes[node].is_down = true;
+    server.node_down(now, AccessId(node));
   }
 
   void restart(int node, const AccessLimits& limits) {
@@ -161,7 +171,9 @@ class Region : ServerEffects {
     for (const Time end = now + duration; now < end;) {
       now += kTick;
       server.advance(now);
-      for (Node& node : nodes) node.policy.advance(now);
+      for (Node& node : nodes) {
+        if (!node.is_down) node.policy.advance(now);
+      }
       for (; !mail_.empty(); mail_.pop_front()) mail_.front()();
       core.advance(now);
       for (Node& node : nodes) node.plant.advance(now);
@@ -173,6 +185,9 @@ class Region : ServerEffects {
   Record core;
   ServerPolicy server;
   std::deque<Node> nodes;
+  // Of the boxes that open sessions from now on.
+  const ServiceGroup* service_group = nullptr;
+  std::optional<AccessId> home;
 
  private:
   void send(AccessId node, const ToAccess& message) override {

@@ -38,6 +38,24 @@ float on_wire(Rate rate) { return static_cast<float>(to_streams(rate)); }
 bool is_amount(double amount) { return amount >= 0 && amount < 1e9; }
 bool is_use(std::uint32_t use) { return use <= raw(sharing::Use::kScan); }
 
+void put_turnout(wire::link::Turnout& out, const sharing::Turnout& in) {
+  out.set_present(on_wire(in.present));
+  out.set_guests(on_wire(in.guests));
+  out.set_absent(on_wire(in.absent));
+  out.set_came(on_wire(in.came));
+  out.set_forgotten(on_wire(in.forgotten));
+}
+
+std::optional<sharing::Turnout> turnout_of(const wire::link::Turnout& in) {
+  const std::array amounts{in.present(), in.guests(), in.absent(), in.came(), in.forgotten()};
+  if (!std::ranges::all_of(amounts, is_amount)) return std::nullopt;
+  return sharing::Turnout{.present = from_streams(in.present()),
+                          .guests = from_streams(in.guests()),
+                          .absent = from_streams(in.absent()),
+                          .came = from_streams(in.came()),
+                          .forgotten = from_streams(in.forgotten())};
+}
+
 void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
   constexpr int kMostHomes = 64;  // so that it fits a datagram
   out.set_node(raw(in.node));
@@ -52,6 +70,9 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
   out.set_short_of_time(in.short_of_time);
   out.set_processors(on_wire(in.processors));
   out.set_sessions(on_wire(in.sessions));
+  out.set_on_servers(on_wire(in.on_servers));
+  put_turnout(*out.mutable_turnout(), in.turnout);
+  out.set_life(in.life);
   auto& page = *out.mutable_on_flash();
   page.set_first(in.on_flash.first);
   page.set_last(in.on_flash.last);
@@ -65,10 +86,11 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
 }
 
 std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) {
-  const std::array amounts{in.capacity(),   in.streams(), in.exposure(), in.pool(),
-                           in.scattering(), in.paused(),  in.absent(),   in.hub_had(),
-                           in.processors(), in.sessions()};
-  if (!std::ranges::all_of(amounts, is_amount)) return std::nullopt;
+  const std::array amounts{in.capacity(),   in.streams(),  in.exposure(),  in.pool(),
+                           in.scattering(), in.paused(),   in.absent(),    in.hub_had(),
+                           in.processors(), in.sessions(), in.on_servers()};
+  const std::optional<sharing::Turnout> turnout = turnout_of(in.turnout());
+  if (!turnout || !std::ranges::all_of(amounts, is_amount)) return std::nullopt;
   sharing::Occupancy out{.node = AccessId{in.node()},
                          .capacity = from_streams(in.capacity()),
                          .streams = from_streams(in.streams()),
@@ -81,6 +103,9 @@ std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) 
   out.short_of_time = in.short_of_time();
   out.processors = from_streams(in.processors());
   out.sessions = from_streams(in.sessions());
+  out.on_servers = from_streams(in.on_servers());
+  out.turnout = *turnout;
+  out.life = in.life();
   const auto& page = in.on_flash();
   if (std::cmp_greater(page.marks_size(), sharing::FlashPage::kMostTitles)) return std::nullopt;
   out.on_flash = {page.first(), page.last(), {page.marks().begin(), page.marks().end()}};
@@ -93,13 +118,14 @@ std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) 
 
 std::optional<sharing::ServiceGroupReport> report_of(const wire::link::ServiceGroupReport& in) {
   if (std::cmp_greater(in.shares_size(), sharing::ServiceGroupReport::kMostShares)) return {};
-  sharing::ServiceGroupReport out{.node = AccessId{in.node()}};
+  sharing::ServiceGroupReport out{.node = AccessId{in.node()}, .life = in.life()};
   for (const auto peer : in.peers()) out.peers.push_back(AccessId{peer});
   for (const auto& share : in.shares()) {
     const std::array amounts{share.leased(), share.paused(),  share.booked(), share.in_crowds(),
                              share.spread(), share.absent(),  share.guests(), share.claimed(),
                              share.turn(),   share.starting()};
-    if (!std::ranges::all_of(amounts, is_amount)) return {};
+    const std::optional<sharing::Turnout> turnout = turnout_of(share.turnout());
+    if (!turnout || !std::ranges::all_of(amounts, is_amount)) return {};
     out.shares.push_back({.group = ServiceGroupId{share.group()},
                           .leased = from_streams(share.leased()),
                           .paused = from_streams(share.paused()),
@@ -114,7 +140,8 @@ std::optional<sharing::ServiceGroupReport> report_of(const wire::link::ServiceGr
                           .starting = from_streams(share.starting()),
                           .is_short = share.is_short(),
                           .start_waited = share.start_waited_s(),
-                          .room_waited = share.room_waited_s()});
+                          .room_waited = share.room_waited_s(),
+                          .turnout = *turnout});
   }
   return out;
 }
@@ -162,6 +189,8 @@ struct Encoder {
     out.set_exposure(on_wire(in.exposure));
     out.set_stream_worth(static_cast<float>(in.stream_worth));
     out.set_lacks_a_server(in.lacks_a_server);
+    out.set_absent(on_wire(in.absent));
+    out.set_hub(raw(in.hub));
     out.set_paused(on_wire(in.paused));
   }
   void operator()(const sharing::ForPeers& in) const {
@@ -175,6 +204,7 @@ struct Encoder {
   void operator()(const sharing::ServiceGroupReport& in) const {
     auto& report = *message.mutable_service_groups();
     report.set_node(raw(in.node));
+    report.set_life(in.life);
     for (const AccessId peer : in.peers) report.add_peers(raw(peer));
     for (const sharing::ServiceGroupShare& share : in.shares) {
       auto& out = *report.add_shares();
@@ -193,6 +223,7 @@ struct Encoder {
       out.set_ticket(share.ticket);
       out.set_starting(on_wire(share.starting));
       out.set_is_short(share.is_short);
+      put_turnout(*out.mutable_turnout(), share.turnout);
     }
   }
   void operator()(const sharing::Granted& in) const {
@@ -226,6 +257,7 @@ struct Encoder {
     out.set_waiting(in.waiting);
     out.set_lasting(on_wire(in.lasting));
     out.set_free(on_wire(in.free));
+    out.set_lacks_time(in.lacks_time);
   }
 };
 
@@ -281,12 +313,14 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
     }
     case Message::kOutlook: {
       const auto& in = message.outlook();
-      const std::array amounts{in.exposure(), in.stream_worth(), in.paused()};
+      const std::array amounts{in.exposure(), in.stream_worth(), in.paused(), in.absent()};
       if (!std::ranges::all_of(amounts, is_amount)) break;
       return sharing::Outlook{.exposure = from_streams(in.exposure()),
                               .stream_worth = in.stream_worth(),
                               .lacks_a_server = in.lacks_a_server(),
-                              .paused = from_streams(in.paused())};
+                              .paused = from_streams(in.paused()),
+                              .absent = from_streams(in.absent()),
+                              .hub = AccessId{in.hub()}};
     }
     case Message::kServiceGroups:
       return report_of(message.service_groups());
@@ -312,7 +346,7 @@ std::optional<sharing::ToAccess> decode_to_access(const Message& message, Second
     }
     case Message::kDenied: {
       const auto& in = message.denied();
-      if (in.reason() > raw(sharing::Denied::Reason::kRevoked)) break;
+      if (in.reason() > raw(sharing::Denied::Reason::kNoTime)) break;
       return sharing::Denied{FeedId{in.feed()}, static_cast<sharing::Denied::Reason>(in.reason())};
     }
     case Message::kNews: {
@@ -335,7 +369,8 @@ std::optional<sharing::ToAccess> decode_to_access(const Message& message, Second
                            .for_newcomers = from_streams(in.for_newcomers()),
                            .waiting = in.waiting(),
                            .lasting = from_streams(in.lasting()),
-                           .free = from_streams(in.free())};
+                           .free = from_streams(in.free()),
+                           .lacks_time = in.lacks_time()};
     }
     case Message::kServiceGroups:
       return report_of(message.service_groups());

@@ -3,50 +3,48 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "base/core/ids.h"
-#include "service/capacity/total.h"
+#include "service/sharing/access/peer_table.h"
 
 namespace kvod::sharing {
 
-// The room that is kept for screens whose sessions have ended with their viewings still open. A
-// screen has at most one absence, which ends when its next session is given room. So it outlasts a
-// refusal.
+// The room that is kept for a screen whose session has ended with its viewing still open.
+struct Absence {
+  TitleId title{};
+  Rate rate;  // of the title
+  std::optional<ServiceGroupId> group;
+  Rate in_hub;
+  Rate in_group;
+  Rate on_servers;
+  Time until;
+};
+
+// A node's absences. A screen has at most one, which ends when its next session is given room. So
+// it outlasts a refusal.
 class Absences {
  public:
-  void begin(ScreenId screen, Rate streams, Time until) {
-    end(screen);
-    by_screen_[screen] = {until, streams};
-    by_end_.emplace(until, screen);
-    streams_.count(streams, 1);
-  }
+  explicit Absences(PeerTable& table) : table_(table) {}
 
-  void end(ScreenId screen) {
-    const auto absence = by_screen_.extract(screen);
-    if (!absence) return;
-    by_end_.erase({absence.mapped().until, screen});
-    streams_.count(absence.mapped().streams, -1);
-  }
+  void begin(ScreenId screen, const Absence& absence);
+  // These return whether there was one to end.
+  bool end(ScreenId screen);
+  bool end_those_due(Time now);
 
-  void end_those_due(Time now) {
-    while (!by_end_.empty() && now >= by_end_.begin()->first) end(by_end_.begin()->second);
-  }
-
+  // An empty one if the screen has none.
+  Absence of(ScreenId screen) const;
   std::size_t screens() const { return by_screen_.size(); }
-  Rate streams() const { return streams_.value(); }
-  Rate streams_of(ScreenId screen) const {
-    const auto absence = by_screen_.find(screen);
-    return absence == by_screen_.end() ? Rate{} : absence->second.streams;
-  }
+  Rate in_hub() const { return in_hub_.value(); }
+  Rate in_group(ServiceGroupId group) const;
+  const absl::btree_map<TitleId, capacity::Total>& on_servers() const { return on_servers_; }
 
  private:
-  struct Absence {
-    Time until;
-    Rate streams;
-  };
+  void count(const Absence& absence, int sign);
 
+  PeerTable& table_;
   absl::flat_hash_map<ScreenId, Absence> by_screen_;
   absl::btree_set<std::pair<Time, ScreenId>> by_end_;
-  capacity::Total streams_;
+  capacity::Total in_hub_;
+  absl::flat_hash_map<ServiceGroupId, capacity::Total> in_groups_;
+  absl::btree_map<TitleId, capacity::Total> on_servers_;
 };
 
 }  // namespace kvod::sharing

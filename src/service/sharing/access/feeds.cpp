@@ -181,7 +181,8 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
   if (denied.reason == Reason::kNoCopy || denied.reason == Reason::kRevoked) {
     Servers::shun(film, feed.server, now + kShunFor);
   }
-  feed.met_full_server = feed.met_full_server || denied.reason == Reason::kFull;
+  if (denied.reason == Reason::kNoTime) servers_.note_lack_of_time(feed.server);
+  feed.met_full_server |= denied.reason == Reason::kFull || denied.reason == Reason::kNoTime;
   if (feed.state == Feed::State::kGranted && feed.use != Use::kFill) {
     move(film, feed, now);
     return std::nullopt;

@@ -42,6 +42,17 @@ int Viewer::riders() const {
 }
 
 // A picture that has yet to begin, with no failure to excuse a stall, is better off waiting.
+// Each server stream is charged to the node that leads it, and there to all who play the title.
+Cost Viewer::present_cost(Time now) const {
+  const auto streams = std::ranges::count_if(film->feeds, [&](const Feed& feed) {
+    return feed.carries_play() && feed.leading.contains(film->coming(feed.phase, now).from);
+  });
+  double playing = 0;
+  for (const auto& [second, viewers] : film->clusters) playing += viewers;
+  return {.plant = 1.0 / std::max(1, riders()),
+          .servers = std::min(1.0, static_cast<double>(streams) / playing)};
+}
+
 bool Viewer::restores_film() const {
   const bool reboots = !admitted && standing == Standing::kRebooted;
   return request->command.renews || (request->priority == Priority::kFailover && !reboots);

@@ -77,7 +77,8 @@ struct Request {
   int asks = 0;           // since it last waited
   bool delayed = false;
   bool crowded_out = false;
-  bool lacks_server = false;  // when it last waited
+  bool has_room_on_servers = false;  // they keep it for this screen, from other newcomers
+  bool lacks_server = false;         // when it last waited
   enum class State : std::uint8_t { kNew, kAsking, kWaiting } state = State::kNew;
   // Kept for it while it asks a server, or the server's start could be wasted.
   capacity::Lease plant;
@@ -106,12 +107,16 @@ struct Cost {
   double servers = 1;
 };
 
+// In its node's account of room. A viewer keeps it while it is displaced.
+enum class Seat : std::uint8_t { kNone, kAtHome, kGuest };
+
 struct Viewer {
   ViewerId id{};
   Film* film = nullptr;
   Box box;
   Standing standing{};
   bool admitted = false;
+  Seat seat = Seat::kNone;
   std::uint32_t command = 0;  // the one that was granted last
   Mode mode = Mode::kPause;
   Phase picture;  // as of `since`, if it is not playing
@@ -151,6 +156,7 @@ struct Viewer {
   StreamId lasting_ride() const;
   // Of the first stream that it rides, itself among them.
   int riders() const;
+  Cost present_cost(Time now) const;  // while it plays
   // Whether its request is for a picture that has lost its film, and so cannot wait for a start.
   bool restores_film() const;
   // Leaves out of its rides what has fallen due.
@@ -222,6 +228,12 @@ struct Claim {
   Rate paused;    // when they play again
 };
 
+// The streams that viewers with no session will take of the servers if they come back.
+struct AbsentClaim {
+  std::vector<std::pair<TitleId, Rate>> by_title;
+  Rate for_lost_peers;  // whose titles are not known
+};
+
 struct Film {
   TitleId id{};
   Timeline timeline;
@@ -270,6 +282,7 @@ struct Film {
     return blocks.hull().until == timeline.blocks();
   }
   bool is_resident(Track track) const { return resident[raw(track)]; }
+  bool needs_servers() const { return !is_resident(Track::kPlay) && !whole; }
   // The play blocks that the node has now, or that are on their way from a server.
   // Of those, it may leave out any that no phase in `band` is passing now.
   BlockSet held(Time now, Band band = Band::all()) const;

@@ -19,14 +19,14 @@ void HubAccount::follow_limits() {
     return std::ranges::count(limits_.peers, entry.first) == 0;
   });
   for (const AccessId id : limits_.peers) peers_.try_emplace(id);
+  page_.keep_only(limits_.peers);
   count_guests();
 }
 
 void HubAccount::count_guests() {
   at_peers_.clear();
-  for (const auto& [id, peer] : peers_) {
-    if (!peer.told) continue;
-    for (const auto& [home, streams] : peer.told->guests) at_peers_[home] += streams;
+  for (const auto& [id, peer] : page_.reports()) {
+    for (const auto& [home, streams] : peer.guests) at_peers_[home] += streams;
   }
 }
 
@@ -37,19 +37,15 @@ void HubAccount::hear(const Occupancy& peer, Time now) {
     strangers_[peer.node] = now;
     return;
   }
-  Peer& known = found->second;
   // It may have only just started, and know nothing of this node.
-  if (!known.told || now - 2 * kTellEvery > known.heard_at) tell_soon(now);
-  known.told = peer;
-  known.heard_at = now;
-  known.on_flash.read(peer.on_flash);
+  if (now - 2 * kTellEvery > page_.heard_at(peer.node)) tell_soon(now);
+  table_.hear(peer, now);
+  found->second.on_flash.read(peer.on_flash);
   count_guests();
 }
 
 bool HubAccount::hears(AccessId peer, Time now) const {
-  if (const auto found = peers_.find(peer); found != peers_.end()) {
-    return found->second.told && now - kSilentAfter < found->second.heard_at;
-  }
+  if (peers_.contains(peer)) return page_.hears(peer, now);
   const auto found = strangers_.find(peer);
   return found != strangers_.end() && now - kSilentAfter < found->second;
 }
@@ -58,10 +54,10 @@ bool HubAccount::hears(AccessId peer, Time now) const {
 bool HubAccount::peers_have_time(Time now) const {
   int heard = 0;
   int with_time = 0;
-  for (const auto& [id, peer] : peers_) {
-    if (!peer.told || !hears(id, now)) continue;
+  for (const auto& [id, peer] : page_.reports()) {
+    if (!hears(id, now)) continue;
     ++heard;
-    if (!peer.told->short_of_time) ++with_time;
+    if (!peer.short_of_time) ++with_time;
   }
   return with_time > 0 && 2 * with_time >= heard;
 }
@@ -76,10 +72,15 @@ Rate HubAccount::away_from(AccessId home, const Occupancy& own) const {
 
 Rate HubAccount::part_of_a_peer() const {
   Rate most;
-  for (const auto& [id, peer] : peers_) {
-    if (peer.told) most = std::max(most, peer.told->exposure / static_cast<double>(peers_.size()));
+  for (const auto& [id, peer] : page_.reports()) {
+    most = std::max(most, peer.exposure / static_cast<double>(peers_.size()));
   }
   return most;
+}
+
+const Occupancy& HubAccount::last_of(AccessId peer, const Occupancy& own) const {
+  const auto found = page_.reports().find(peer);
+  return found == page_.reports().end() ? own : found->second;
 }
 
 void HubAccount::follow_overlap(AccessId home, Rate at_home, const Occupancy& own, Time now) {
@@ -99,13 +100,14 @@ NodeReport HubAccount::report_of(AccessId id, const Occupancy& node, const Occup
   const auto overlap = overlaps_.find(id);
   const Rate twice =
       overlap == overlaps_.end() ? Rate{} : std::min(overlap->second.streams, node.exposure);
-  return {&node, std::max(node.absent, away_from(id, own) - twice)};
+  const Rate missing = id == limits_.id ? page_.missing_from_here() : page_.missing_from(id);
+  return {&node, std::max(node.absent, away_from(id, own) - twice) + missing};
 }
 
 Slack HubAccount::slack(const Occupancy& own, Priority priority) const {
   absl::InlinedVector<NodeReport, 16> peers;
   for (const auto& [id, peer] : peers_) {
-    peers.push_back(report_of(id, peer.told ? *peer.told : own, own));
+    peers.push_back(report_of(id, last_of(id, own), own));
   }
   return slack_of({report_of(limits_.id, own, own), peers, lost_}, priority);
 }
@@ -162,20 +164,21 @@ void HubAccount::tell_soon(Time now) {
   tell_at_ = std::min(tell_at_, std::max(now, told_at_ + kTellAgainAfter));
 }
 
-void HubAccount::review(const Occupancy& own, Time now) {
+Occupancy HubAccount::review(const Occupancy& own, Time now) {
   Rate capacity = own.capacity;
   Rate unheard;
   follow_overlap(limits_.id, own.exposure, own, now);
+  page_.review(now);
   for (auto& [id, peer] : peers_) {
-    if (listens_ && !peer.heard_at) peer.heard_at = now;
-    if (peer.heard_at && now >= *peer.heard_at + kSilentAfter) {
-      const Occupancy& last = peer.told ? *peer.told : own;
-      peer.told = {.node = id, .capacity = last.capacity, .processors = last.processors};
-      count_guests();
-    }
-    (peer.told ? capacity : unheard) += (peer.told ? *peer.told : own).capacity;
-    if (peer.told) had_ = std::max(had_, peer.told->hub_had);
-    follow_overlap(id, (peer.told ? *peer.told : own).exposure, own, now);
+    if (now >= table_.listens_since()) peer.awaited_since = std::min(peer.awaited_since, now);
+    if (now - kSilentAfter >= peer.awaited_since) page_.presume_silent(id, own);
+  }
+  count_guests();
+  for (const auto& [id, peer] : peers_) {
+    const Occupancy& last = last_of(id, own);
+    (page_.reports().contains(id) ? capacity : unheard) += last.capacity;
+    had_ = std::max(had_, last.hub_had);
+    follow_overlap(id, last.exposure, own, now);
   }
   // As for a newcomer, since guests who count for nothing now will go home.
   const bool is_sound = slack(own, Priority::kNewcomer).least_on_links() >= Rate{};
@@ -185,6 +188,11 @@ void HubAccount::review(const Occupancy& own, Time now) {
   told_ = own;
   told_at_ = now;
   tell_at_ = now + kTellEvery;
+  Occupancy report = own;
+  report.hub_had = had_;
+  report.turnout = page_.own_turnout();
+  report.life = table_.life();
+  return report;
 }
 
 }  // namespace kvod::sharing

@@ -3,13 +3,14 @@
 #include <absl/container/btree_map.h>
 
 #include "service/sharing/access/flash_list.h"
+#include "service/sharing/access/peer_table.h"
 #include "service/sharing/access/slack.h"
 #include "service/sharing/access_policy.h"
 
 namespace kvod::sharing {
 
-// Keeps the latest report of each node of a hub, for `slack_of`, and says when this node must send
-// its own. A peer that has fallen silent, or has never spoken, counts as an empty one.
+// Applies `slack_of` to the hub's page of the peers' table, and says when this node must send its
+// own report.
 class HubAccount {
  public:
   enum class Verdict : std::uint8_t {
@@ -18,18 +19,14 @@ class HubAccount {
     kFull,
   };
 
-  static constexpr Duration kTellEvery = std::chrono::milliseconds(500);
-  // Until then the room for a dead peer's viewers is kept for those who have yet to land.
-  static constexpr Duration kSilentAfter = std::chrono::seconds(3);
   // Of any slack, what a node with so many peers may spend between two reports.
   static double part_among(std::size_t peers);
 
-  explicit HubAccount(const AccessLimits& limits) : limits_(limits) {}
+  HubAccount(const AccessLimits& limits, PeerTable& table)
+      : limits_(limits), table_(table), page_(table.hub()) {}
 
   // After any change to the limits.
   void follow_limits();
-  // The node has reached a server, through which its peers can be heard.
-  void listen() { listens_ = true; }
   void hear(const Occupancy& peer, Time now);
   bool hears(AccessId peer, Time now) const;  // even one that the limits do not list
   bool peers_have_time(Time now) const;
@@ -49,18 +46,13 @@ class HubAccount {
   // drive, failed.
   double without_flash_elsewhere(TitleId title) const;
 
-  // What the hub's capacity was when it could last bear a failure. A node that restarts learns it
-  // from its peers.
-  Rate had() const { return had_; }
-
-  // At the deadline, when the peers are told this occupancy.
-  void review(const Occupancy& own, Time now);
+  // At the deadline. Returns that occupancy as the peers are to be told it.
+  Occupancy review(const Occupancy& own, Time now);
   Time deadline() const { return peers_.empty() ? kNever : tell_at_; }
 
  private:
   struct Peer {
-    std::optional<Occupancy> told;  // for a moment, it is taken to be just like this node
-    std::optional<Time> heard_at;   // or else when it first could have been
+    Time awaited_since = kNever;  // when it first could have been heard
     FlashList on_flash;
   };
   // Boxes that have left a node without a word are counted there too, until it finds that out.
@@ -72,12 +64,16 @@ class HubAccount {
     Rate at_home;
   };
 
+  // One that has yet to be heard is, for a moment, taken to be just like this node.
+  const Occupancy& last_of(AccessId peer, const Occupancy& own) const;
   void follow_overlap(AccessId home, Rate at_home, const Occupancy& own, Time now);
   void count_guests();
   NodeReport report_of(AccessId id, const Occupancy& node, const Occupancy& own) const;
   double part() const { return part_among(peers_.size()); }
 
   const AccessLimits& limits_;
+  PeerTable& table_;
+  PeerTable::HubPage& page_;
   absl::btree_map<AccessId, Peer> peers_;
   absl::btree_map<AccessId, Time> strangers_;  // when each was last heard
   absl::btree_map<AccessId, Overlap> overlaps_;
@@ -85,7 +81,8 @@ class HubAccount {
   Occupancy told_;
   Time told_at_ = Time::min();
   Time tell_at_{};
-  bool listens_ = false;
+  // What the hub's capacity was when it could last bear a failure. A node that restarts learns it
+  // from its peers.
   Rate had_;
   Rate lost_;  // of that
 };

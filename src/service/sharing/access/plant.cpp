@@ -12,16 +12,14 @@ Plant::Plant(const AccessLimits& limits, Streams& transport)
     : limits_(limits),
       transport_(transport),
       budget_(limits.streams, kMargins),
-      reservations_(limits),
-      hub_(limits),
-      service_groups_(limits, transport) {
+      account_(limits, transport) {
   set_limits();
 }
 
 void Plant::set_limits() {
   budget_.set_streams(limits_.streams);
   budget_.set_allowance(limits_.allowance);
-  hub_.follow_limits();
+  hub().follow_limits();
   keep_room();
 }
 
@@ -36,29 +34,30 @@ Occupancy Plant::occupancy() const {
                  .capacity = usable + (limits_.peers.empty() ? Rate{} : limits_.impairment),
                  .streams = std::max(Rate{}, budget_.reserved() - guests_),
                  .pool = budget_.pool_of(usable - fair_room()),
+                 .absent = account_.absences().in_hub(),
                  .short_of_time = limits_.short_of_time,
                  .processors = limits_.processors,
                  .guests_work = guests_};
-  reservations_.describe(node);
+  reservations().describe(node);
   return node;
 }
 
 Rate Plant::away() const {
   const Occupancy own = occupancy();
-  return std::max(own.absent, hub_.away_from(limits_.id, own));
+  return std::max(own.absent, hub().away_from(limits_.id, own));
 }
 
-Rate Plant::expected_guests() const { return std::max(Rate{}, hub_.part_of_a_peer() - guests_); }
+Rate Plant::expected_guests() const { return std::max(Rate{}, hub().part_of_a_peer() - guests_); }
 
 double Plant::falls_on_servers(const Film& film) const {
-  if (film.is_resident(Track::kPlay)) return hub_.without_flash_elsewhere(film.id);
+  if (film.is_resident(Track::kPlay)) return hub().without_flash_elsewhere(film.id);
   return film.whole ? 0 : 1;
 }
 
 void Plant::keep_room() {
   const Occupancy node = occupancy();
   const Rate for_a_peer =
-      node.capacity - node.streams - hub_.slack(node, Priority::kControl).link.if_peer_fails;
+      node.capacity - node.streams - hub().slack(node, Priority::kControl).link.if_peer_fails;
   // A node that is impaired is not to be filled to the limit that it has only just found.
   const Rate room = limits_.impairment > Rate{} ? fair_room() : for_a_peer;
   const Rate for_failure = std::max(Rate{}, room - guests_);
@@ -76,7 +75,7 @@ void Plant::count_guests(Film& film, Rate streams) {
 
 Rate Plant::free_for_controls() const {
   return std::min(
-      {budget_.free_for(Priority::kControl), hub_.ration(occupancy()), budget_.affordable()});
+      {budget_.free_for(Priority::kControl), hub().ration(occupancy()), budget_.affordable()});
 }
 
 bool Plant::has_time_to_start() const {
@@ -84,7 +83,7 @@ bool Plant::has_time_to_start() const {
   if (starting == Rate{}) return true;
   // The measure of the processors stands still while timers are late, so it cannot be the judge.
   if (limits_.allowance != capacity::Allowance{}) return false;
-  return capacity::work_of(reservations_.viewers(), budget_.reserved(), starting) <
+  return capacity::work_of(reservations().viewers(), budget_.reserved(), starting) <
          limits_.processors;
 }
 

@@ -1,9 +1,7 @@
 #pragma once
 
-#include "service/sharing/access/hub_account.h"
-#include "service/sharing/access/reservations.h"
+#include "service/sharing/access/room_account.h"
 #include "service/sharing/access/routes.h"
-#include "service/sharing/access/service_groups.h"
 
 namespace kvod::sharing {
 
@@ -38,12 +36,14 @@ class Plant {
   }
   Streams& transport() { return transport_; }
 
-  Reservations& reservations() { return reservations_; }
-  const Reservations& reservations() const { return reservations_; }
-  ServiceGroups& service_groups() { return service_groups_; }
-  const ServiceGroups& service_groups() const { return service_groups_; }
-  HubAccount& hub() { return hub_; }
-  const HubAccount& hub() const { return hub_; }
+  RoomAccount& account() { return account_; }
+  const RoomAccount& account() const { return account_; }
+  Reservations& reservations() { return account_.reservations(); }
+  const Reservations& reservations() const { return account_.reservations(); }
+  ServiceGroups& service_groups() { return account_.service_groups(); }
+  const ServiceGroups& service_groups() const { return account_.service_groups(); }
+  HubAccount& hub() { return account_.hub(); }
+  const HubAccount& hub() const { return account_.hub(); }
   Occupancy occupancy() const;
   // Its spare streams are more than its processors could take in and send.
   bool is_strained() const { return limits_.allowance.with_starts < limits_.streams; }
@@ -74,9 +74,7 @@ class Plant {
   const AccessLimits& limits_;
   Streams& transport_;
   capacity::Budget budget_;
-  Reservations reservations_;
-  HubAccount hub_;
-  ServiceGroups service_groups_;
+  RoomAccount account_;
   StreamId last_id_{};
   FlashList on_flash_;
   Rate guests_;  // the streams that they take

@@ -111,13 +111,20 @@ bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
       feeds_.intake() + plant_.expected_guests() + rate > limits_.intake) {
     return true;
   }
+  if (newcomer.request->has_room_on_servers) return false;
   return servers_.are_full(rate, now) || !servers_.could_lose_one(limits_.servers, rate);
+}
+
+// Never, while a node that has restarted has yet to reach a server.
+Time RequestQueue::old_viewers_back_by() const {
+  const Time since = std::max(limits_.restarted ? started_at_ : Time::min(), boxes_heard_again_at_);
+  return since == kNever ? kNever : since + kTimeToComeBack;
 }
 
 // A node does not know how many viewers it had before a restart, if its peers have restarted too.
 // Until they have had time to come back, it lets no more newcomers try than its pool could absorb.
 bool RequestQueue::must_yield(const Viewer& newcomer, Time now) {
-  const bool restarting = limits_.restarted && now - kTimeToComeBack < started_at_;
+  const bool restarting = now < old_viewers_back_by();
   if (!restarting) newcomers_ = {};
   if (newcomer.standing != Standing::kNewcomer || newcomer.request->state == State::kAsking) {
     return false;
@@ -193,9 +200,9 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
     const bool full = no_room || servers_full ||
                       (barred && servers_.are_full(scale_of(viewer, now) * viewer.film->rate, now));
     // The time in which it had to yield to the node's own viewers does not count.
-    const bool yielded = limits_.restarted && started_at_ != kNever && !barred;
+    const Time back_by = old_viewers_back_by();
     const Time since =
-        yielded ? std::max(request.turn, started_at_ + kTimeToComeBack) : request.turn;
+        back_by != kNever && !barred ? std::max(request.turn, back_by) : request.turn;
     if (full || now > since + kNewcomerPatience) {
       const bool unreachable =
           outcome == Outcome::kNoServer && !full && !barred && newcomers_ == Rate{};
@@ -205,8 +212,12 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
         reserve_.turned_away(now, viewer.film->rate, most);
       }
       viewer.request.reset();
-      return results_.push_back(
-          {viewer.id, unreachable ? Result::Kind::kNoServer : Result::Kind::kFull});
+      const bool lacks_time =
+          outcome == Outcome::kNoServer ? servers_.lack_time(*viewer.film) : limits_.short_of_time;
+      const Shortage shortage = unreachable  ? Shortage::kServer
+                                : lacks_time ? Shortage::kTime
+                                             : Shortage::kRoom;
+      return results_.push_back({viewer.id, Result::Kind::kRefused, shortage});
     }
   }
   const Key key = key_of(viewer);

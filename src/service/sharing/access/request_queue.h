@@ -6,6 +6,7 @@
 
 #include "service/capacity/trunk_reserve.h"
 #include "service/sharing/access/starter.h"
+#include "service/sharing/shortage.h"
 
 namespace kvod::sharing {
 
@@ -16,9 +17,10 @@ class RequestQueue {
  public:
   // What became of a request. A viewer who was refused holds nothing.
   struct Result {
-    enum class Kind : std::uint8_t { kGranted, kFull, kNoServer, kCrowdedOut };
+    enum class Kind : std::uint8_t { kGranted, kRefused, kCrowdedOut };
     ViewerId viewer;
     Kind kind;
+    Shortage shortage{};  // if it was refused
   };
 
   RequestQueue(const AccessLimits& limits, const Plant& plant, Starter& starter,
@@ -43,6 +45,8 @@ class RequestQueue {
 
   // The node has reached a server.
   void start(Time now) { started_at_ = std::min(started_at_, now); }
+  // As after a restart, viewers for whom no room is kept may be about to come back.
+  void expect_old_viewers(Time now) { boxes_heard_again_at_ = now; }
   void advance(Time now);
   Time deadline() const;
 
@@ -80,6 +84,7 @@ class RequestQueue {
   double scale_of(const Viewer& viewer, Time now) const;
   using FirstByGroup = absl::flat_hash_map<const ServiceGroup*, Key>;
   bool is_first_in_group(const Viewer& viewer, const FirstByGroup& firsts) const;
+  Time old_viewers_back_by() const;
   bool must_yield(const Viewer& newcomer, Time now);
   bool is_barred(const Viewer& newcomer, Time now) const;
   void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
@@ -103,6 +108,7 @@ class RequestQueue {
   Time retry_at_{};
   Time guests_settle_at_{};
   Time started_at_ = kNever;
+  Time boxes_heard_again_at_ = Time::min();
   Rate newcomers_;  // of those who have tried since then
   capacity::TrunkReserve reserve_{capacity::TrunkReserve::kForNewcomers};
   bool sat_out_ = false;  // in the last round, those who wait for a server

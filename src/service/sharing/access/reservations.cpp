@@ -1,15 +1,6 @@
 #include "service/sharing/access/reservations.h"
 
 namespace kvod::sharing {
-namespace {
-
-using namespace std::chrono_literals;
-using Crowd = Reservation::Crowd;
-
-// From when some box is next heard, since until then none may be able to come back.
-constexpr Duration kTimeToComeBack = 3500ms;
-
-}  // namespace
 
 // At a peer, each viewer starts with the largest lease for repair.
 Reservation Reservations::reservation_for(const Viewer& viewer, Mode mode, Phase picture) const {
@@ -19,12 +10,13 @@ Reservation Reservations::reservation_for(const Viewer& viewer, Mode mode, Phase
   Reservation next{
       .home = viewer.box.home.value_or(limits_.id), .stream = rate, .repair = repair * rate};
   if (mode == Mode::kPlay) {
-    next.crowd = {next.home, Crowd::By::kSecondOfPhase, second_of(picture)};
+    next.crowd = {next.home, Reservation::Crowd::By::kSecondOfPhase, second_of(picture)};
   } else if (mode == Mode::kPause) {
     next.paused = viewer.cost.plant * rate;
-    next.crowd = viewer.reservation ? viewer.reservation->crowd
-                                    : Crowd{.by = Crowd::By::kPlaceOfPause,
-                                            .at = place_of(picture.position_at(viewer.since))};
+    next.crowd = viewer.reservation
+                     ? viewer.reservation->crowd
+                     : Reservation::Crowd{.by = Reservation::Crowd::By::kPlaceOfPause,
+                                          .at = place_of(picture.position_at(viewer.since))};
     if (next.crowd) next.crowd->home = next.home;
   }
   if (!viewer.box.hears_groups) next.crowd.reset();
@@ -62,22 +54,13 @@ void Reservations::count(Film& film, const Reservation& reservation, int sign) {
   homes_.erase(reservation.home);
 }
 
-void Reservations::expect_back(const Viewer& viewer, Time now) {
-  if (!viewer.reservation) return;
+// One who leaves a crowd frees little, but may come back alone.
+Rate Reservations::room_to_come_back(const Viewer& viewer) const {
+  if (!viewer.reservation) return (1 + capacity::kMostRepairShare) * viewer.film->rate;
   const Home& home = homes_.at(viewer.reservation->home);
-  const bool keeps_room = !limits_.peers.empty() && !viewer.box.home;
   const auto& [_, stream, repair, crowd, paused] = *viewer.reservation;
   const bool rides_free = crowd && shares_with(viewer.film->crowds.at(*crowd) - 1);
-  const Rate streams =
-      std::max(rides_free ? repair : stream + repair, home.streams.value() / home.viewers);
-  absences_.begin(viewer.box.screen, streams, keeps_room ? now + kTimeToReboot : now);
-  if (now >= back_by_) back_by_ = kNever;
-}
-
-void Reservations::hear_a_box(Time now) { back_by_ = std::min(back_by_, now + kTimeToComeBack); }
-
-void Reservations::advance(Time now) {
-  if (now >= back_by_) absences_.end_those_due(now);
+  return std::max(rides_free ? repair : stream + repair, home.streams.value() / home.viewers);
 }
 
 void Reservations::describe(Occupancy& node) const {
@@ -89,7 +72,6 @@ void Reservations::describe(Occupancy& node) const {
   node.scattering = std::min(kMostForScattering, in_crowds_.value());
   node.in_crowds = in_crowds_.value();
   node.repair = unleased_repair_.value();
-  node.absent = absences_.streams();
   node.paused = paused_.value();
 }
 

@@ -1,13 +1,11 @@
 #pragma once
 
 #include "service/capacity/total.h"
-#include "service/sharing/access/absences.h"
 #include "service/sharing/access/film.h"
 
 namespace kvod::sharing {
 
-// The reservations of a node's sessions, summed by their homes, and of its boxes that have fallen
-// silent.
+// The reservations of a node's sessions, summed by their homes.
 class Reservations {
  public:
   explicit Reservations(const AccessLimits& limits) : limits_(limits) {}
@@ -19,15 +17,10 @@ class Reservations {
   void restore(Viewer& viewer, const std::optional<Reservation>& reservation);
   void release(Viewer& viewer) { restore(viewer, std::nullopt); }
 
-  // The viewer's box has fallen silent, perhaps through no fault of its own. Its place is kept.
-  void expect_back(const Viewer& viewer, Time now);
-  // A box has opened a session here, so the silent ones may be able to come back too.
-  void hear_a_box(Time now);
-  Absences& absences() { return absences_; }
-  void advance(Time now);
+  // What is kept in the hub for a viewer whose box has fallen silent.
+  Rate room_to_come_back(const Viewer& viewer) const;
 
   std::size_t viewers() const { return viewers_; }
-  std::size_t absent_viewers() const { return absences_.screens(); }
   Rate unshared() const { return unshared_.value(); }  // their streams, if no two shared one
   // Fills in all that follows from the viewers.
   void describe(Occupancy& node) const;
@@ -48,8 +41,6 @@ class Reservations {
   capacity::Total paused_;
   capacity::Total in_crowds_;  // the streams of viewers who count for none of their own
   capacity::Total unleased_repair_;
-  Absences absences_;
-  Time back_by_ = kNever;
 };
 
 }  // namespace kvod::sharing

@@ -43,10 +43,9 @@ void claim_room(const Pass& pass, Plant& plant, Servers& servers) {
   // Servers keep no room for a second failure, or they would have none for the guests to go home.
   const double playing = std::max(1.0, static_cast<double>(pass.passengers.size()));
   const double own = plant.falls_on_servers(film) * (1 - playing_guests / playing);
-  const bool needs_servers = !film.is_resident(Track::kPlay) && !film.whole;
   servers.claim(film,
                 {own * static_cast<double>(streams_afresh(film, plant.is_alone())) * film.rate,
-                 needs_servers ? paused : Rate{}});
+                 film.needs_servers() ? paused : Rate{}});
 }
 
 }  // namespace kvod::sharing

@@ -1,8 +1,21 @@
 #include "service/sharing/access/servers.h"
 
 #include "base/core/random.h"
+#include "service/sharing/access/peer_page.h"
 
 namespace kvod::sharing {
+namespace {
+
+// A server adds up what all the nodes leave untold of their paused and absent viewers.
+constexpr Rate kFewIdle = from_streams(0.2);
+
+template <typename Amount>
+bool differs(Amount told, Amount is, double by, Amount least) {
+  using std::abs;
+  return abs(is - told) > by * std::max(told, is) + least;
+}
+
+}  // namespace
 
 // When a node starts or has been cut off, its links come up one by one, within two heartbeats. The
 // first server would be asked for everything, and have no spare from which to build the leads.
@@ -36,20 +49,29 @@ void Servers::note(ServerId server, const Load& load, Time now) {
   sizes_[server] = load.free + load.lasting;
 }
 
-std::vector<ServerId> Servers::live_holders(const Film& film) const {
-  std::vector<ServerId> holders = effects_.holders(film.id);
+void Servers::note_lack_of_time(ServerId server) {
+  if (is_up(server)) loads_.at(server).lacks_time = true;
+}
+
+bool Servers::lack_time(const Film& film) const {
+  return std::ranges::any_of(live_holders(film.id),
+                             [this](ServerId server) { return loads_.at(server).lacks_time; });
+}
+
+std::vector<ServerId> Servers::live_holders(TitleId title) const {
+  std::vector<ServerId> holders = effects_.holders(title);
   std::erase_if(holders, [this](ServerId server) { return !is_up(server); });
   return holders;
 }
 
 std::optional<Time> Servers::expects_holders(const Film& film, Time now) const {
-  if (now >= all_up_by_ || live_holders(film) == effects_.holders(film.id)) return std::nullopt;
+  if (now >= all_up_by_ || live_holders(film.id) == effects_.holders(film.id)) return std::nullopt;
   return all_up_by_;
 }
 
 std::vector<ServerId> Servers::rank(const Film& film, Time now, StreamId lost) const {
   if (expects_holders(film, now)) return {};
-  std::vector<ServerId> holders = live_holders(film);
+  std::vector<ServerId> holders = live_holders(film.id);
   // A shunned server is still better than none.
   std::ranges::stable_sort(holders, {}, [&](ServerId server) {
     const bool welcome = std::ranges::none_of(film.shunned_until, [&](const auto& entry) {
@@ -79,7 +101,7 @@ Rate Servers::spare() const {
 
 Rate Servers::spare(const Film& film) const {
   Rate streams;
-  for (const ServerId server : live_holders(film)) {
+  for (const ServerId server : live_holders(film.id)) {
     streams += std::max(Rate{}, loads_.at(server).for_newcomers);
   }
   return streams;
@@ -140,7 +162,7 @@ Rate Servers::largest() const {
 }
 
 bool Servers::is_awaited(const Film& film, Time now) const {
-  return std::ranges::any_of(live_holders(film), [&](ServerId server) {
+  return std::ranges::any_of(live_holders(film.id), [&](ServerId server) {
     return loads_.at(server).waiting && is_believed(server, now);
   });
 }
@@ -151,7 +173,7 @@ bool Servers::is_believed(ServerId server, Time now) const {
 }
 
 void Servers::inform(Film& film, Seconds reach, Time now) {
-  std::vector<ServerId> holders = live_holders(film);
+  std::vector<ServerId> holders = live_holders(film.id);
   if (holders != film.informed) {
     inform_afresh(film);
     film.informed = std::move(holders);
@@ -213,15 +235,45 @@ void Servers::claim(Film& film, Claim streams) {
   }
 }
 
-void Servers::tell(Seconds stream_worth, int servers) {
-  const auto differs = [](auto told, auto is, double by, auto least) {
-    using std::abs;
-    return abs(is - told) > by * std::max(told, is) + least;
-  };
+void Servers::claim(const AbsentClaim& claim, int access_nodes, Time now) {
+  absl::flat_hash_map<ServerId, Rate> parts;
+  own_absent_ = {};
+  for (const auto& [title, streams] : claim.by_title) {
+    const std::vector<ServerId> holders = live_holders(title);
+    for (const ServerId server : holders) {
+      parts[server] += streams / static_cast<double>(holders.size());
+    }
+    own_absent_ += streams;
+  }
+  // A node that has just been cut off has heard nobody, which says nothing of its peers.
+  const Rate for_lost_peers = now - kOverdueAfter < all_up_by_ ? Rate{} : claim.for_lost_peers;
+  for (const auto& [server, load] : loads_) {
+    const auto told = told_.find(server);
+    if (told == told_.end()) continue;
+    const Rate part = parts[server] + for_lost_peers / static_cast<double>(loads_.size());
+    // All the nodes together leave untold under half of what newcomers could take. The end of all
+    // absences is always told, since a node with no viewers may say no more.
+    const Rate untold = load.lacks_time
+                            ? Rate::unlimited()
+                            : std::max(kFewIdle, load.for_newcomers / (2 * access_nodes));
+    if (!differs(told->second.absent, part, 0.02, part > Rate{} ? untold : Rate{})) continue;
+    told->second.absent = part;
+    effects_.send(server, told->second);
+  }
+}
+
+Rate Servers::kept_for_idle_viewers() const {
+  Rate streams = own_absent_;
+  for (const auto& [server, claim] : claims_) streams += std::max(Rate{}, claim.paused);
+  return streams;
+}
+
+void Servers::tell(Seconds stream_worth, const AccessLimits& limits) {
+  const int servers = limits.servers;
+  AccessId hub = limits.id;
+  for (const AccessId peer : limits.peers) hub = std::min(hub, peer);
   constexpr Rate kLittleExposure = from_streams(0.5);
   constexpr Seconds kLittleWorth = 0.5;
-  // A server adds up what all the nodes leave untold of their paused viewers.
-  constexpr Rate kFewPaused = from_streams(0.2);
   // Nobody is turned away for long on old word, either way: a server answers this with its load.
   const bool bars = spare() < kOneStream || !could_lose_one(servers, kOneStream);
   const bool lacks_one = std::ranges::any_of(sizes_, [&](const auto& heard) {
@@ -231,13 +283,13 @@ void Servers::tell(Seconds stream_worth, int servers) {
     Outlook& told = told_[server];
     const Rate exposure = std::max(Rate{}, claims_[server].exposure);
     const Rate paused = std::max(Rate{}, claims_[server].paused);
-    if (!bars && told.lacks_a_server == lacks_one &&
+    if (!bars && told.lacks_a_server == lacks_one && told.hub == hub &&
         !differs(told.exposure, exposure, 0.05, kLittleExposure) &&
         !differs(told.stream_worth, stream_worth, 0.04, kLittleWorth) &&
-        !differs(told.paused, paused, 0.05, kFewPaused)) {
+        !differs(told.paused, paused, 0.05, kFewIdle)) {
       continue;
     }
-    effects_.send(server, told = {exposure, stream_worth, lacks_one, paused});
+    effects_.send(server, told = {exposure, stream_worth, lacks_one, paused, told.absent, hub});
   }
 }
 
@@ -247,7 +299,7 @@ void Servers::pass_on(std::span<const AccessId> peers, const Occupancy& occupanc
 
 void Servers::pass_on(std::span<const AccessId> peers, const ServiceGroupReport& report) {
   pass_on(peers, [&](std::vector<AccessId> some) {
-    return ServiceGroupReport{report.node, report.shares, std::move(some)};
+    return ServiceGroupReport{report.node, report.shares, std::move(some), report.life};
   });
 }
 

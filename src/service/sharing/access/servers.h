@@ -18,6 +18,7 @@ class Servers {
   void set_trust(ServerId server, bool trusted);
   bool trusts(ServerId server) const { return !distrusted_.contains(server); }
   void note(ServerId server, const Load& load, Time now);
+  void note_lack_of_time(ServerId server);  // ahead of its next report
 
   // The film's holders that are up, the best to ask last. The subscribers of a `lost` stream all
   // put them in the same order, and so meet again. None is named while more are expected.
@@ -33,6 +34,8 @@ class Servers {
   Rate spare(const Film& film) const;
   Rate largest() const;
   bool are_full(Rate wanted, Time now) const;
+  // Whether one of the film's holders turns newcomers away for want of processor time.
+  bool lack_time(const Film& film) const;
   // Whether, with `wanted` more, the others of so many servers could take over from any one.
   bool could_lose_one(int servers, Rate wanted) const;
   // Whether they could take one more of the viewers who play from flash, if all needed them.
@@ -50,7 +53,11 @@ class Servers {
   void withdraw(Viewer& viewer);
   // It is divided among the film's holders, which keep room for it.
   void claim(Film& film, Claim streams);
-  void tell(Seconds stream_worth, int servers);
+  // Tells the servers of it, in place of the last.
+  void claim(const AbsentClaim& claim, int access_nodes, Time now);
+  Rate kept_for_idle_viewers() const;  // this node's paused and absent ones
+  bool keep_room_for_the_absent() const { return own_absent_ > Rate{}; }
+  void tell(Seconds stream_worth, const AccessLimits& limits);
   // Through each server in turn, so that none is needed for it.
   void pass_on(std::span<const AccessId> peers, const Occupancy& occupancy);
   void pass_on(std::span<const AccessId> peers, const ServiceGroupReport& report);
@@ -58,7 +65,7 @@ class Servers {
  private:
   void pass_on(std::span<const AccessId> peers,
                const std::function<ToServer(std::vector<AccessId>)>& message_for);
-  std::vector<ServerId> live_holders(const Film& film) const;
+  std::vector<ServerId> live_holders(TitleId title) const;
   bool is_believed(ServerId server, Time now) const;
   void send(const Film& film, ServerId server, Position position);
 
@@ -66,7 +73,8 @@ class Servers {
   absl::btree_map<ServerId, Load> loads_;
   absl::btree_map<ServerId, Rate> sizes_;  // as each last said, though it may be down
   absl::flat_hash_map<ServerId, Time> believed_until_;
-  absl::flat_hash_map<ServerId, Claim> claims_;
+  absl::btree_map<ServerId, Claim> claims_;
+  Rate own_absent_;  // as last claimed
   absl::flat_hash_map<ServerId, Outlook> told_;
   absl::flat_hash_set<ServerId> distrusted_;
   Rate exposure_on_flash_;

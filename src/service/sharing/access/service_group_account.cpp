@@ -24,59 +24,48 @@ Rate headroom_of(Rate budget) {
 
 }  // namespace
 
-void ServiceGroupAccount::hear(AccessId peer, const Share& share, Time now) {
-  peers_[peer] = {share, now};
-}
-
-void ServiceGroupAccount::forget_silent_peers(Time now) {
-  absl::erase_if(peers_, [now](const auto& peer) {
-    return now >= peer.second.heard_at + HubAccount::kSilentAfter;
-  });
-}
-
 void ServiceGroupAccount::take_over(AccessId peer, Rate streams) {
-  const auto found = peers_.find(peer);
-  if (found == peers_.end()) return;
-  Share& share = found->second.share;
-  share.leased -= std::min(share.leased, streams);
-  share.booked -= std::min(share.booked, streams);
+  Share* share = page_.find(peer);
+  if (share == nullptr) return;
+  share->leased -= std::min(share->leased, streams);
+  share->booked -= std::min(share->booked, streams);
 }
 
 Rate ServiceGroupAccount::slack(const Share& own, Priority priority) const {
   Share all = own;
-  for (const auto& [id, peer] : peers_) {
-    all.booked += peer.share.booked;
-    all.in_crowds += peer.share.in_crowds;
-    all.spread = std::max(all.spread, peer.share.spread);
+  for (const auto& [id, peer] : page_.reports()) {
+    all.booked += peer.booked;
+    all.in_crowds += peer.in_crowds;
+    all.spread = std::max(all.spread, peer.spread);
   }
   const Rate for_controls = budget_ - headroom_of(budget_) - all.booked - all.spread;
   if (priority != Priority::kNewcomer) return for_controls;
-  return for_controls - std::min(kMostForScattering, all.in_crowds) - silent(own);
+  return for_controls - std::min(kMostForScattering, all.in_crowds) - silent(own) - page_.missing();
 }
 
 // A box that has left its home without a word is absent there, and a guest elsewhere.
 Rate ServiceGroupAccount::silent(const Share& own) const {
   Rate streams = own.absent - own.guests;
-  for (const auto& [id, peer] : peers_) streams += peer.share.absent - peer.share.guests;
+  for (const auto& [id, peer] : page_.reports()) streams += peer.absent - peer.guests;
   return std::max(Rate{}, streams);
 }
 
 // Half of the headroom is left to multicast that is catching up.
 Rate ServiceGroupAccount::unleased(const Share& own) const {
   Rate leased = own.leased;
-  for (const auto& [id, peer] : peers_) leased += peer.share.leased;
+  for (const auto& [id, peer] : page_.reports()) leased += peer.leased;
   return budget_ - headroom_of(budget_) / 2 - leased;
 }
 
 Rate ServiceGroupAccount::unused(const Share& own) const {
   Rate paused = own.paused;
-  for (const auto& [id, peer] : peers_) paused += peer.share.paused;
+  for (const auto& [id, peer] : page_.reports()) paused += peer.paused;
   return unleased(own) - headroom_of(budget_) / 2 - paused;
 }
 
 Rate ServiceGroupAccount::beside_starts(const Share& own) const {
   Rate starting = own.starting;
-  for (const auto& [id, peer] : peers_) starting += peer.share.starting;
+  for (const auto& [id, peer] : page_.reports()) starting += peer.starting;
   return starting < kNothing ? budget_ : unleased(own) - starting;
 }
 
@@ -85,7 +74,7 @@ Rate ServiceGroupAccount::beside_starts(const Share& own) const {
 // Each can always catch up a little, even while boxes that are moving count twice.
 Rate ServiceGroupAccount::spare(const Share& own) const {
   std::uint32_t longest = told_.start_waited;
-  for (const auto& [id, peer] : peers_) longest = std::max(longest, peer.share.start_waited);
+  for (const auto& [id, peer] : page_.reports()) longest = std::max(longest, peer.start_waited);
   const auto weight_of = [longest](const Share& share) {
     constexpr std::uint32_t kMostHalvings = 3;
     return (share.booked + share.in_crowds) /
@@ -94,9 +83,9 @@ Rate ServiceGroupAccount::spare(const Share& own) const {
   const Rate own_weight = weight_of(told_) + kOneStream;
   Rate weights = own_weight + static_cast<double>(limits_.peers.size()) * kOneStream;
   Rate turn = turn_.streams;
-  for (const auto& [id, peer] : peers_) {
-    weights += weight_of(peer.share);
-    turn = std::max(turn, peer.share.turn);
+  for (const auto& [id, peer] : page_.reports()) {
+    weights += weight_of(peer);
+    turn = std::max(turn, peer.turn);
   }
   const Rate claimed = claim_.streams + claimed_before(kAfterAllNodes);
   // Where there is room, merges and viewers take some of it before the peers are told.
@@ -109,7 +98,7 @@ Rate ServiceGroupAccount::spare(const Share& own) const {
   if (longest == 0) return part;
   // A peer's starts may have begun while its part was larger.
   Rate beside_peers = spare;
-  for (const auto& [id, peer] : peers_) beside_peers -= peer.share.starting;
+  for (const auto& [id, peer] : page_.reports()) beside_peers -= peer.starting;
   return std::min(part, std::max(beside_peers, least * (own_weight / weights)));
 }
 
@@ -121,13 +110,13 @@ std::optional<Rate> ServiceGroupAccount::ask_turn(const Share& own, Rate title,
   if (limits_.peers.empty()) return streams;
   if (turn_.ticket == 0 || now >= turn_.ends_at) {
     turn_ = {.ticket = 1, .asked_at = now, .ends_at = now + kClaimLapsesAfter};
-    for (const auto& [id, peer] : peers_) {
-      turn_.ticket = std::max(turn_.ticket, peer.share.ticket + 1);
+    for (const auto& [id, peer] : page_.reports()) {
+      turn_.ticket = std::max(turn_.ticket, peer.ticket + 1);
     }
   }
   turn_.streams = streams;
-  const bool waits = std::ranges::any_of(peers_, [this](const auto& peer) {
-    const std::uint32_t ticket = peer.second.share.ticket;
+  const bool waits = std::ranges::any_of(page_.reports(), [this](const auto& peer) {
+    const std::uint32_t ticket = peer.second.ticket;
     return ticket != 0 && std::pair(ticket, peer.first) < std::pair(turn_.ticket, limits_.id);
   });
   if (waits) turn_.ends_at = now + kClaimLapsesAfter;
@@ -177,13 +166,14 @@ bool ServiceGroupAccount::awaits_starts(const Share& before, const Share& after)
 
 bool ServiceGroupAccount::has_room_to_scatter(const Share& own) const {
   Rate in_crowds = own.in_crowds;
-  for (const auto& [id, peer] : peers_) in_crowds += peer.share.in_crowds;
+  for (const auto& [id, peer] : page_.reports()) in_crowds += peer.in_crowds;
   return in_crowds <= slack(own, Priority::kControl);
 }
 
 bool ServiceGroupAccount::is_short(Time now) const {
   return now < short_until_ ||
-         std::ranges::any_of(peers_, [](const auto& peer) { return peer.second.share.is_short; });
+         std::ranges::any_of(
+             page_.reports(), [](const auto& peer) { return peer.second.is_short; });
 }
 
 // If each node took one last request, a small group would overflow. So a node first tells its
@@ -200,8 +190,8 @@ auto ServiceGroupAccount::judge_last_room(Rate needed, Rate left, Time now) -> V
 
 Rate ServiceGroupAccount::claimed_before(AccessId node) const {
   Rate claimed;
-  for (const auto& [id, peer] : peers_) {
-    if (id < node) claimed += peer.share.claimed;
+  for (const auto& [id, peer] : page_.reports()) {
+    if (id < node) claimed += peer.claimed;
   }
   return claimed;
 }
@@ -219,8 +209,8 @@ void ServiceGroupAccount::note_wait(Need need, Time since, Time now) {
 }
 
 bool ServiceGroupAccount::peer_goes_first(Need need, Time since, Time now) const {
-  return std::ranges::any_of(peers_, [&](const auto& peer) {
-    const Share& share = peer.second.share;
+  return std::ranges::any_of(page_.reports(), [&](const auto& peer) {
+    const Share& share = peer.second;
     const auto waited = need == Need::kStart ? share.start_waited : share.room_waited;
     return waited > to_seconds(now - since) + 1;
   });
@@ -235,9 +225,10 @@ std::optional<ServiceGroupShare> ServiceGroupAccount::take_report(Share own, Tim
   own.is_short = now < short_until_;
   own.start_waited = oldest_[raw(Need::kStart)].seconds(now);
   own.room_waited = oldest_[raw(Need::kRoom)].seconds(now);
-  const bool is_empty = own == Share{.group = own.group};
+  own.turnout = page_.own_turnout();
+  const bool is_empty = own == Share{.group = own.group, .turnout = {.came = own.turnout.came}};
   told_.group = own.group;
-  if (own == told_ && (is_empty || now < told_at_ + HubAccount::kTellEvery)) return std::nullopt;
+  if (own == told_ && (is_empty || now < told_at_ + kTellEvery)) return std::nullopt;
   told_at_ = now;
   return told_ = own;
 }

@@ -7,7 +7,7 @@
 
 namespace kvod::sharing {
 
-// One service group's page in its hub's account. It keeps each peer's latest share, and has one
+// The rules of one service group, on its page of the peers' table. There is one
 // test: all the nodes' shares together fit the group. It needs no room for a failure, since a node
 // that fails stops sending what its peers take over. See journal/service-groups.md.
 class ServiceGroupAccount {
@@ -15,11 +15,11 @@ class ServiceGroupAccount {
   using Share = ServiceGroupShare;
   using Verdict = HubAccount::Verdict;
 
-  explicit ServiceGroupAccount(const AccessLimits& limits) : limits_(limits) {}
+  ServiceGroupAccount(const AccessLimits& limits, PeerTable::GroupPage& page)
+      : limits_(limits), page_(page) {}
 
   void set_budget(Rate streams) { budget_ = streams; }
-  void hear(AccessId peer, const Share& share, Time now);
-  void forget_silent_peers(Time now);
+  PeerTable::GroupPage& page() { return page_; }
   // So much of what the peer last reported has come to this node since.
   void take_over(AccessId peer, Rate streams);
 
@@ -32,7 +32,7 @@ class ServiceGroupAccount {
   Verdict judge(const Share& before, const Share& after, Priority priority, Picture picture,
                 Time now);
   // An admitted viewer has no film for lack of room, as when a crowd has lost its multicast.
-  void note_shortage(Time now) { short_until_ = now + HubAccount::kSilentAfter; }
+  void note_shortage(Time now) { short_until_ = now + kSilentAfter; }
   // At any node. A box that moves may then have had no place where it was.
   bool is_short(Time now) const;
   bool has_room_to_scatter(const Share& own) const;  // for all the nodes' crowds
@@ -60,10 +60,6 @@ class ServiceGroupAccount {
   }
 
  private:
-  struct Peer {
-    Share share;
-    Time heard_at;
-  };
   struct Claim {
     Rate streams;
     Time made_at;
@@ -92,8 +88,8 @@ class ServiceGroupAccount {
   Rate claimed_before(AccessId node) const;
 
   const AccessLimits& limits_;
+  PeerTable::GroupPage& page_;
   Rate budget_;
-  absl::btree_map<AccessId, Peer> peers_;
   Share told_;
   Time told_at_;
   Claim claim_;

@@ -55,18 +55,18 @@ int ServiceGroupLedger::sole_rides(ViewerId viewer) const {
 }
 
 // One who leaves a crowd frees little, but may come back alone.
-void ServiceGroupLedger::expect_back(const Viewer& viewer, Time until) {
-  const Entry& entry = entries_.at(viewer.id);
+Rate ServiceGroupLedger::room_to_come_back(const Viewer& viewer) {
+  const auto found = entries_.find(viewer.id);
+  if (found == entries_.end()) return (1 + viewer.box.repair_share) * viewer.film->rate;
+  const Entry& entry = found->second;
   const Rate all = reserved_.value();
   count(entry, -1);
   const Rate freed = all - reserved_.value();
   count(entry, 1);
-  absences_.begin(viewer.box.screen, std::max(freed, all / static_cast<double>(entries_.size())),
-                  until);
+  return std::max(freed, all / static_cast<double>(entries_.size()));
 }
 
 void ServiceGroupLedger::advance(Time now) {
-  absences_.end_those_due(now);
   absl::erase_if(starts_, [&](const auto& start) {
     if (now < start.second.until) return false;
     starting_.count(start.second.rate, -1);
@@ -97,7 +97,6 @@ ServiceGroupShare ServiceGroupLedger::share(std::size_t peers) const {
           .booked = std::max(leased_.value() + paused_.value(), reserved_.value()),
           .in_crowds = in_crowds_.value(),
           .spread = std::min(in_crowds_.value(), further_peers * crowd_streams_.value()),
-          .absent = absences_.streams(),
           .guests = guests_.value(),
           .starting = starting()};
 }

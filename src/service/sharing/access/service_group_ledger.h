@@ -1,7 +1,6 @@
 #pragma once
 
 #include "service/capacity/total.h"
-#include "service/sharing/access/absences.h"
 #include "service/sharing/access/film.h"
 
 namespace kvod::sharing {
@@ -28,9 +27,8 @@ class ServiceGroupLedger {
   // Of the streams that the viewer rides, those that nobody else in the group does.
   int sole_rides(ViewerId viewer) const;
 
-  // One of its boxes has fallen silent, and its place is kept.
-  void expect_back(const Viewer& viewer, Time until);
-  Absences& absences() { return absences_; }
+  // What is kept in the group for a viewer whose box has fallen silent.
+  Rate room_to_come_back(const Viewer& viewer);
   // A viewer has one start at a time. One that it has been promised is held beside that.
   enum class StartIs : std::uint8_t { kRunning, kPromised };
   void set_start(ViewerId viewer, StartIs kind, std::optional<capacity::Start> start);
@@ -53,7 +51,6 @@ class ServiceGroupLedger {
   capacity::Total in_crowds_;      // the streams of viewers who count for none of their own
   capacity::Total crowd_streams_;  // one for each crowd of two or more
   capacity::Total guests_;
-  Absences absences_;
   absl::btree_map<std::pair<ViewerId, StartIs>, capacity::Start> starts_;
   capacity::Total starting_;
 };

@@ -17,9 +17,20 @@ constexpr Seconds kCatchUpIn = kLead / 4;  // and enough to send them that film 
 
 }  // namespace
 
+ServiceGroups::Group& ServiceGroups::group_of(ServiceGroupId id) {
+  return groups_.try_emplace(id, id, limits_, table_).first->second;
+}
+
+ServiceGroupShare ServiceGroups::share_of(const Group& group) const {
+  ServiceGroupShare share = group.ledger.share(limits_.peers.size());
+  share.group = group.id;
+  share.absent = absences_.in_group(group.id);
+  return share;
+}
+
 ServiceGroups::Group& ServiceGroups::group_of(const Viewer& viewer) {
   const ServiceGroup& spec = *viewer.box.service_group;
-  Group& group = groups_.try_emplace(spec.id(), limits_).first->second;
+  Group& group = group_of(spec.id());
   if (std::exchange(group.spec, &spec) == nullptr) group.account.set_budget(spec.streams);
   return group;
 }
@@ -33,25 +44,24 @@ void ServiceGroups::rebook(const Viewer& viewer, const Route& route, Time now) {
   const Rate rise = share_of(group).booked - before.booked;
   if (viewer.request && rise > Rate{}) group.account.end_claim();
   if (!arrives) return;
-  if (viewer.reservation) group.ledger.absences().end(viewer.box.screen);
   if (viewer.box.home) group.account.take_over(*viewer.box.home, rise);
   limit_spare(group, now);
 }
 
-void ServiceGroups::expect_back(const Viewer& viewer, Time now) {
-  const bool keeps_room = viewer.reservation && !limits_.peers.empty() && !viewer.box.home;
-  if (viewer.box.service_group == nullptr || !keeps_room) return;
-  group_of(viewer).ledger.expect_back(viewer, now + kTimeToReboot);
+Rate ServiceGroups::room_to_come_back(const Viewer& viewer) {
+  if (viewer.box.service_group == nullptr) return {};
+  return group_of(viewer).ledger.room_to_come_back(viewer);
 }
 
 ServiceGroups::Judgement ServiceGroups::judge(const Viewer& viewer, Entry wanted, Priority priority,
                                               Time now) {
   const bool has_heard_peers = !limits_.restarted || limits_.peers.empty() ||
-                               now - HubAccount::kTellEvery - 2 * kReviewEvery >= listens_since_;
+                               now - kTellEvery - 2 * kReviewEvery >= table_.listens_since();
   if (priority == Priority::kNewcomer && !has_heard_peers) return {Verdict::kNotYet, true};
   Group& group = group_of(viewer);
   const ServiceGroupShare before = share_of(group);
-  const Rate kept = group.ledger.absences().streams_of(viewer.box.screen);
+  const Absence absence = absences_.of(viewer.box.screen);
+  const Rate kept = absence.group == group.id ? absence.in_group : Rate{};
   const bool was_kept_a_stream = kept + kRounding >= wanted.reservation.stream;
   std::optional<Entry> held = group.ledger.exchange(viewer.id, std::move(wanted));
   ServiceGroupShare after = share_of(group);
@@ -166,7 +176,7 @@ void ServiceGroups::limit_spare(Group& group, Time now) {
 
 void ServiceGroups::hear(const ServiceGroupReport& report, Time now) {
   for (const ServiceGroupShare& share : report.shares) {
-    groups_.try_emplace(share.group, limits_).first->second.account.hear(report.node, share, now);
+    group_of(share.group).account.page().hear(report.node, report.life, share, now);
   }
 }
 
@@ -174,18 +184,16 @@ std::vector<ServiceGroupReport> ServiceGroups::review(Time now) {
   review_at_ = now + kReviewEvery;
   std::vector<ServiceGroupReport> reports;
   for (auto& [id, group] : groups_) {
-    group.account.forget_silent_peers(now);
+    group.account.page().review(now);
     if (group.spec == nullptr) continue;
     limit_spare(group, now);
     const bool starts = group.ledger.starting() > Rate{};
     const Seconds arrears = starts ? group.ledger.arrears(transport_) / kOneStream : 0;
     group.catching_up = from_streams(arrears / kCatchUpIn);
-    ServiceGroupShare own = share_of(group);
-    own.group = id;
-    const std::optional<ServiceGroupShare> news = group.account.take_report(own, now);
+    const std::optional<ServiceGroupShare> news = group.account.take_report(share_of(group), now);
     if (!news) continue;
     if (reports.empty() || reports.back().shares.size() == ServiceGroupReport::kMostShares) {
-      reports.push_back({.node = limits_.id});
+      reports.push_back({.node = limits_.id, .life = table_.life()});
     }
     reports.back().shares.push_back(*news);
   }

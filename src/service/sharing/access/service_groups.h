@@ -1,5 +1,6 @@
 #pragma once
 
+#include "service/sharing/access/absences.h"
 #include "service/sharing/access/service_group_account.h"
 #include "service/sharing/access/service_group_ledger.h"
 
@@ -12,15 +13,16 @@ class ServiceGroups {
   using Verdict = ServiceGroupAccount::Verdict;
   using Entry = ServiceGroupLedger::Entry;
 
-  ServiceGroups(const AccessLimits& limits, Streams& transport)
-      : limits_(limits), transport_(transport) {}
+  ServiceGroups(const AccessLimits& limits, Streams& transport, PeerTable& table,
+                const Absences& absences)
+      : limits_(limits), transport_(transport), table_(table), absences_(absences) {}
 
   // Books this route and the viewer's reservation. A viewer with no reservation holds nothing.
   void book(const Viewer& viewer, const Route& route, Time now) {
     if (viewer.box.service_group != nullptr) rebook(viewer, route, now);
   }
   // As in Reservations.
-  void expect_back(const Viewer& viewer, Time now);
+  Rate room_to_come_back(const Viewer& viewer);
 
   // Of the viewer's holding `wanted` in place of what it holds. The viewer must be in a group.
   struct Judgement {
@@ -47,8 +49,6 @@ class ServiceGroups {
   void promise_start(const Viewer& viewer, capacity::StartRate rate, Time now);
   void end_promise(const Viewer& viewer);
 
-  // The node has reached a server, through which its peers can be heard.
-  void listen(Time now) { listens_since_ = std::min(listens_since_, now); }
   void hear(const ServiceGroupReport& report, Time now);
   // At the deadline. Returns what the peers are to be told.
   std::vector<ServiceGroupReport> review(Time now);
@@ -58,8 +58,10 @@ class ServiceGroups {
 
  private:
   struct Group {
-    explicit Group(const AccessLimits& limits) : account(limits) {}
+    Group(ServiceGroupId its_id, const AccessLimits& limits, PeerTable& table)
+        : id(its_id), account(limits, table.group(id)) {}
 
+    ServiceGroupId id;
     const ServiceGroup* spec = nullptr;  // until a viewer comes, only peers have spoken of it
     ServiceGroupAccount account;
     ServiceGroupLedger ledger;
@@ -68,16 +70,16 @@ class ServiceGroups {
   };
 
   Group& group_of(const Viewer& viewer);
-  ServiceGroupShare share_of(const Group& group) const {
-    return group.ledger.share(limits_.peers.size());
-  }
+  Group& group_of(ServiceGroupId id);
+  ServiceGroupShare share_of(const Group& group) const;
   void rebook(const Viewer& viewer, const Route& route, Time now);
   void limit_spare(Group& group, Time now);
 
   const AccessLimits& limits_;
   Streams& transport_;
+  PeerTable& table_;
+  const Absences& absences_;
   std::map<ServiceGroupId, Group> groups_;
-  Time listens_since_ = kNever;
   Time review_at_{};
 };
 

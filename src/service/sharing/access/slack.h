@@ -10,7 +10,7 @@
 namespace kvod::sharing {
 
 // One node's latest report, with the reservations of its viewers who are away: guests at its peers,
-// or silent.
+// silent, or missing since it was lost.
 struct NodeReport {
   const Occupancy* node = nullptr;
   Rate away;

@@ -21,19 +21,6 @@ FeedId own_feed(const Viewer& viewer, Time now) {
   return {};
 }
 
-// Each server stream is charged to the node that leads it, and there to all who play the title.
-Cost cost_of(const Viewer& viewer, Time now) {
-  const Film& film = *viewer.film;
-  const auto streams = std::ranges::count_if(film.feeds, [&](const Feed& feed) {
-    return feed.carries_play() && feed.leading.contains(film.coming(feed.phase, now).from);
-  });
-  double playing = 0;
-  for (const auto& [second, viewers] : film.clusters) playing += viewers;
-  const int riders = viewer.riders();
-  return {.plant = 1.0 / std::max(1, riders),
-          .servers = std::min(1.0, static_cast<double>(streams) / playing)};
-}
-
 // One who comes from another node already paused is taken to have shared with those at its place.
 Cost cost_of_arrival(const Film& film, Seconds position) {
   const auto others = film.pauses.find(place_of(position));
@@ -237,7 +224,7 @@ class Starter::Trial {
     Occupancy after = plant_.occupancy();
     after.streams += (scale - 1) * (after.streams - occupancy_.streams);
     after.exposure += (scale - 1) * (after.exposure - occupancy_.exposure);
-    after.absent -= plant_.reservations().absences().streams_of(viewer_.box.screen);
+    after.absent -= plant_.account().absences().of(viewer_.box.screen).in_hub;
     plant_.reservations().restore(viewer_, held);
     reserves_more_ = held && reserved_at(after) > reserved_at(occupancy_);
     return plant_.hub().judge(occupancy_, after, priority, now_);
@@ -264,7 +251,9 @@ class Starter::Trial {
 // none other.
 Priority Starter::priority_at_servers(const Viewer& viewer) {
   const Request& request = *viewer.request;
-  return request.still && request.delayed ? Priority::kFailover : ceiling_of(viewer);
+  if (request.still && request.delayed) return Priority::kFailover;
+  return std::min(ceiling_of(viewer),
+                  request.has_room_on_servers ? Priority::kControl : Priority::kNewcomer);
 }
 
 Outcome Starter::attempt(Viewer& viewer, Terms terms, Time now) {
@@ -377,7 +366,7 @@ Outcome Starter::stand(Viewer& viewer, Terms terms, Time now) {
   }
 
   if (viewer.plays()) {
-    viewer.cost = cost_of(viewer, now);
+    viewer.cost = viewer.present_cost(now);
   } else if (!viewer.admitted && viewer.command == 0) {
     viewer.cost = cost_of_arrival(film, picture.position_at(now));
   }
@@ -434,7 +423,7 @@ void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.since = now;
   count_place(viewer, 1);
   plant_.reservations().hold(viewer, mode, picture);
-  plant_.reservations().absences().end(viewer.box.screen);
+  plant_.account().seat(viewer);
   plant_.service_groups().book(viewer, viewer.route, now);
   // The servers need its place only to plan merges, and are told at the title's next regrouping.
   if (!viewer.reported && work_.is_rushed(now)) return;

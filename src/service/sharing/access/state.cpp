@@ -74,14 +74,14 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
                                const Box& box, const Command& command) {
   if (Viewer* old = find(id)) close(now, *old);
   if (!is_admitted(standing) && passing() > most_through(limits_.synch_buffer)) {
-    return effects_.refused(now, id, "the service is full");
+    return effects_.refused(now, id, text_of(Shortage::kRoom));
   }
   Film& film = film_of(title);
   Viewer& viewer = viewers_[id] = {.id = id, .film = &film, .box = box, .standing = standing};
   viewer.picture = Phase::passing(title.timeline.time_of(command.frame), now);
   viewer.since = now;
   film.viewers.push_back(&viewer);
-  plant_.reservations().hear_a_box(now);
+  if (plant_.account().hear_a_box()) requests_.expect_old_viewers(now);
   work_.count_request(now);
   agenda_.note(film, Cause::kStart, now);
 
@@ -93,6 +93,7 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
     request.priority = Priority::kFailover;
     request.turn += standing == Standing::kRebooted ? kRebootsYield : to_duration(in_hand);
   }
+  request.has_room_on_servers = plant_.account().absences().of(box.screen).on_servers >= title.rate;
   request.plays_on = command.mode == Mode::kPlay &&
                      (standing == Standing::kAdmitted || standing == Standing::kHomecoming);
   if (is_admitted(standing) && work_.is_rushed(now)) {
@@ -209,7 +210,10 @@ void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
   }
   viewer.box.buffer = box.buffer;
   viewer.box.line = box.line;
-  if (std::exchange(viewer.box.home, box.home) != box.home) reserve_afresh(viewer);
+  if (std::exchange(viewer.box.home, box.home) != box.home) {
+    reserve_afresh(viewer);
+    if (viewer.seat != Seat::kNone) plant_.account().seat(viewer);
+  }
 
   // A lease for repair may rise into the room for a failure, as far as that is free.
   constexpr double kWorthChanging = 0.002;
@@ -238,6 +242,7 @@ void AccessPolicy::State::close(Time now, Viewer& viewer) {
   requests_.withdraw(viewer);
   starter_.stop(viewer, now);
   plant_.service_groups().book(viewer, {}, now);
+  plant_.account().unseat(viewer);
   plant_.transport().drop(now, rider_of(viewer.id));
   std::erase(film.viewers, &viewer);
   viewers_.erase(ViewerId{viewer.id});
@@ -300,8 +305,7 @@ void AccessPolicy::State::fill(Time now, const Title& title, Track track, const 
 
 void AccessPolicy::State::server_up(Time now, ServerId server) {
   servers_.up(server, now);
-  plant_.hub().listen();
-  plant_.service_groups().listen(now);
+  plant_.account().table().listen(now);
   requests_.start(now);
   for (Film* film : films()) {
     // It may have been down too briefly for the title to notice, and has forgotten its viewers.
@@ -411,12 +415,11 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
 void AccessPolicy::State::begin(Time now) {
   work_.begin_turn();
   plant_.budget().advance(now);
-  plant_.reservations().advance(now);
+  plant_.account().advance(now);
   if (now >= plant_.hub().deadline()) {
-    Occupancy own = plant_.occupancy();
-    plant_.hub().review(own, now);
+    Occupancy own = plant_.hub().review(plant_.occupancy(), now);
     plant_.keep_room();
-    own.hub_had = plant_.hub().had();
+    own.on_servers = passing() + servers_.kept_for_idle_viewers();
     own.on_flash = plant_.on_flash().next_page();
     servers_.pass_on(limits_.peers, own);
   }
@@ -425,18 +428,21 @@ void AccessPolicy::State::begin(Time now) {
       servers_.pass_on(limits_.peers, report);
     }
   }
+  if (now >= std::min(price_.deadline(), plant_.account().claim_deadline())) {
+    servers_.claim(plant_.account().take_claim_on_servers(now), limits_.access_nodes, now);
+  }
   if (now < price_.deadline()) return;
   memory_.advance(now);
   price_.keep_room_for(plant_.expected_guests(), passing());
   price_.steer(now, memory_, viewers_.size(), servers_.spare() / limits_.access_nodes);
-  servers_.tell(price_.stream_worth(), limits_.servers);
+  servers_.tell(price_.stream_worth(), limits_);
   const ByteCount excess = memory_.imminent() - price_.limit();
   if (excess > ByteCount{}) displacer_.shed_film(films(), excess, now);
 }
 
 void AccessPolicy::State::finish(Time now) {
   using Kind = RequestQueue::Result::Kind;
-  for (const auto [id, kind] : requests_.take_results()) {
+  for (const auto [id, kind, shortage] : requests_.take_results()) {
     Viewer* viewer = find(id);
     if (viewer == nullptr) continue;
     if (kind == Kind::kGranted) {
@@ -446,9 +452,7 @@ void AccessPolicy::State::finish(Time now) {
       effects_.crowded_out(now, id);
     } else {
       close(now, *viewer);
-      effects_.refused(
-          now, id,
-          kind == Kind::kFull ? "the service is full" : "no server can start this title now");
+      effects_.refused(now, id, text_of(shortage));
     }
   }
 }
@@ -476,7 +480,8 @@ Time AccessPolicy::State::deadline() const {
   const Time busy =
       std::min({agenda_.next(), guests_.deadline(), requests_.deadline(), price_.deadline()});
   return std::min({plant_.hub().deadline(), plant_.service_groups().deadline(),
-                   films_.empty() ? kNever : busy});
+                   plant_.account().claim_deadline(),
+                   films_.empty() && !servers_.keep_room_for_the_absent() ? kNever : busy});
 }
 
 }  // namespace kvod::sharing

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <ranges>
 
+#include "service/sharing/access/reservation.h"
+
 namespace kvod::sharing {
 namespace {
 
@@ -50,14 +52,17 @@ void Admission::set_limits(const ServerLimits& limits) {
 }
 
 void Admission::node_up(AccessId node) {
-  nodes_[node] = {};
+  nodes_[node] = {.outlook = {.hub = node}};
   effects_.send(node, load());
 }
 
 // Its streams have come free, and the first of its viewers to land bring controls that were
 // waiting.
 void Admission::node_down(Time now, AccessId node) {
-  const Rate exposure = nodes_.extract(node).mapped().outlook.exposure;
+  const Node gone = std::move(nodes_.extract(node).mapped());
+  const auto& [exposure, worth, lacks_a_server, paused, absent, hub] = gone.outlook;
+  lost_.push_back({hub, gone.alone + paused + absent, now});
+  keep_for_absent();
   if (exposure <= Rate{}) return;
   landing_ += exposure;
   landed_by_ = now + kTimeToLand;
@@ -72,6 +77,25 @@ void Admission::keep_room() {
   const Rate from_controls =
       std::max(for_a_server_, std::min(held_nowhere_else_, budget_.most_kept()));
   budget_.keep_for_failure(room + landing_, took_over_ ? room : room - from_controls);
+}
+
+void Admission::note(AccessId node, const Outlook& outlook) {
+  const Outlook old = std::exchange(nodes_.at(node).outlook, outlook);
+  if (old.absent != outlook.absent) keep_for_absent();
+}
+
+bool Admission::hears_hub(AccessId hub) const {
+  return std::ranges::any_of(nodes_,
+                             [hub](const auto& entry) { return entry.second.outlook.hub == hub; });
+}
+
+void Admission::keep_for_absent() {
+  Rate streams;
+  for (const auto& [id, node] : nodes_) streams += (1 + node.repair_share) * node.outlook.absent;
+  for (const LostNode& lost : lost_) {
+    if (!hears_hub(lost.hub)) streams += lost.streams;
+  }
+  budget_.keep_for_absent(streams);
 }
 
 void Admission::count_scan(Time now, AccessId id, Rate change) {
@@ -98,8 +122,10 @@ std::optional<Denied::Reason> Admission::objection(
   std::optional<Denied::Reason> reason;
   const bool lacks_time =
       priority == Priority::kNewcomer && takes_more && !limits_.admits_newcomers;
-  if (crowds_out || lacks_time || !budget_.admits(priority, before)) {
+  if (crowds_out || !budget_.admits(priority, before)) {
     reason = Denied::Reason::kFull;
+  } else if (lacks_time) {
+    reason = Denied::Reason::kNoTime;
   } else if (budget_.is_overdrawn() || yields_to_guests ||
              (start && (!budget_.can_start({scale * start->least, start->most}) ||
                         (start->most > start->least && transport_.is_short_of_spare(now)))) ||
@@ -175,6 +201,7 @@ void Admission::review(Time now) {
   for (auto& [id, node] : nodes_) {
     // When a node dies its buffer is lost, and each of its viewers needs a stream for a while.
     const auto [riding, alone] = census[id];
+    node.alone = alone;
     const Rate more = node.outlook.exposure - alone;
     for_a_node_ = std::max(for_a_node_, more);
     if (riding > Rate{}) {
@@ -193,8 +220,17 @@ void Admission::review(Time now) {
   }
   keep_room();
   budget_.keep_for_paused(paused);
+  // The nodes of a hub that fails as one are given up a moment apart.
+  std::erase_if(lost_, [&](const LostNode& lost) {
+    return now >= lost.since + (hears_hub(lost.hub) ? kTimeToLand : kTimeToReboot);
+  });
+  keep_for_absent();
   waiting_ = now < awaited_until_;
   tell_load();
+}
+
+Rate Admission::unbooked() const {
+  return std::max(Rate{}, budget_.free_for(Priority::kNewcomer) + budget_.kept_for_absent());
 }
 
 // An impairment is the failure that room was kept for, so it does not lower what counts as free.
@@ -206,7 +242,9 @@ Load Admission::load() const {
           .waiting = waiting_,
           .lasting = budget_.reserved(),
           .free = for_newcomers + budget_.kept_for_failure() + limits_.impairment,
-          .filling = filling_};
+          .filling = filling_,
+          .lacks_time = !limits_.admits_newcomers,
+          .for_anyone = limits_.admits_newcomers ? unbooked() : Rate{}};
 }
 
 void Admission::tell_load() {

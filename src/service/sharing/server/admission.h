@@ -26,7 +26,7 @@ class Admission {
   void node_up(AccessId node);
   void node_down(Time now, AccessId node);
   bool is_up(AccessId node) const { return nodes_.contains(node); }
-  void note(AccessId node, const Outlook& outlook) { nodes_.at(node).outlook = outlook; }
+  void note(AccessId node, const Outlook& outlook);
   // The node is told the load at the next review, whether or not that has changed.
   void owe_load(AccessId node) { nodes_.at(node).owed_load = true; }
   void set_repair_share(AccessId node, double share) { nodes_.at(node).repair_share = share; }
@@ -41,14 +41,23 @@ class Admission {
   void review(Time now);
   Time deadline() const { return nodes_.empty() ? kNever : review_at_; }
   Load load() const;
+  Rate unbooked() const;
 
  private:
   struct Node {
     Outlook outlook;
     double repair_share = capacity::kMostRepairShare;
+    Rate alone;  // the streams that only it takes, at the last review
     Rate scans;
     capacity::Lease repair;
     bool owed_load = false;
+  };
+  // A node that is down. Its peers claim the room of its viewers who are missing, but if they have
+  // all failed with it, only the servers are left to keep that.
+  struct LostNode {
+    AccessId hub;
+    Rate streams;
+    Time since;
   };
   struct Census {
     Rate riding;
@@ -59,6 +68,8 @@ class Admission {
   Rate room_for_a_server(const absl::flat_hash_map<TitleId, Rate>& sending) const;
   void tell_load();
   void keep_room();
+  bool hears_hub(AccessId hub) const;
+  void keep_for_absent();
 
   ServerLimits limits_;
   const Schedule& schedule_;
@@ -66,6 +77,7 @@ class Admission {
   ServerEffects& effects_;
   capacity::Budget budget_;
   absl::btree_map<AccessId, Node> nodes_;
+  std::vector<LostNode> lost_;
   // Nodes repeat what was denied, and until they have, what comes free is kept from lower ranks.
   std::array<Time, raw(Priority::kNewcomer)> kept_until_;
   capacity::TrunkReserve controls_{capacity::TrunkReserve::kForControls};
