@@ -76,7 +76,7 @@ def test_closing_a_tab_that_came_back_by_itself_gives_the_household_its_place(cl
     left_after = wait_until(page.frame) + 4 * FPS
     wait_until(lambda: page.frame() > left_after + FPS)
     page.driver.get("about:blank")
-    wait_until(lambda: len(records_of(cluster, 41)) == 2)
+    wait_until(lambda: len(records_of(cluster, 41)) == 1)
     assert saved_place(cluster, 41) > left_after
 
 

@@ -84,10 +84,12 @@ auth::Grant grant_for(const wire::Want& want, const auth::Grant* held, bool rene
                       store::Date date) {
   ensure(held != nullptr || renews, "a newcomer's grant has a fresh term");
   if (held != nullptr && held->was_given_to(want.session())) return *held;
+  // A record is found by `opened`, so that is `began` unless no node's clock can have given it.
+  constexpr std::chrono::seconds kClocksDiffer{1};
   const store::Date began = began_of(want.tally(), date);
   auth::Grant grant{.title = TitleId{want.title()},
                     .viewing = want.session(),
-                    .opened = std::min(began, date),
+                    .opened = began <= date + kClocksDiffer ? began : date,
                     .ends = date + auth::Grant::kLasts,
                     .session = want.session(),
                     .began = began};

@@ -74,13 +74,15 @@ void take_figures(store::SessionReport& report, store::Date date, const Cadence&
 store::SessionReport Reporter::begin(const auth::Claim& claim, const Title& title,
                                      const auth::Grant& grant) const {
   const auto own = directory_.access_nodes.find(node_);
+  const bool goes_on = grant.viewing != grant.session && grant.opened < grant.began;
   return {.name = {claim.subscriber, grant.session, grant.began},
           .screen = claim.screen(),
           .screens = claim.screens(),
           .title = title.name,
           .film_id = title.film_id,
           .hub = own == directory_.access_nodes.end() ? "" : own->second.hub,
-          .presence = {.opened = grant.opened}};
+          .presence = {.opened = grant.opened,
+                       .goes_on_from = goes_on ? std::optional(grant.viewing) : std::nullopt}};
 }
 
 void Reporter::note_new(Time now, const Session& session) {

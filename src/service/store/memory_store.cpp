@@ -31,7 +31,9 @@ std::vector<Position> MemoryStore::list(SubscriberId subscriber) const {
 
 void MemoryStore::report(Time now, const SessionReport& report) {
   const SubscriberId subscriber = report.name.subscriber;
-  reports_[report.name].merge(report);
+  const SessionName name = Bill::name_for(report);
+  bills_[name].merge(report);
+  reports_[name] = bills_[name].total();
   Household& household = households_[subscriber];
   household.hear(report, date_of(now));
   Household listed = household.for_stop_list();

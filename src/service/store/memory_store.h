@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/core/random.h"
+#include "service/store/bill.h"
 #include "service/store/session_store.h"
 #include "service/store/viewing_record.h"
 
@@ -51,7 +52,8 @@ class MemoryStore {
   Random random_for_reports_;
   Random random_for_grants_;
   std::map<Viewing, ViewingRecord> records_;
-  std::map<SessionName, SessionReport> reports_;
+  std::map<SessionName, Bill> bills_;
+  std::map<SessionName, SessionReport> reports_;  // their totals
   std::map<SubscriberId, Household> households_;
   std::uint64_t fenced_saves_ = 0;
 };

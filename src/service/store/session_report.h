@@ -58,6 +58,8 @@ struct Presence {
   std::optional<AccessId> node;  // that serves it; unknown to a peer that reports for that node
   Date arrived{};                // at that node
   std::optional<Play> play;
+  // The number of the session that opened the viewing, if this one came back to it by itself.
+  std::optional<std::uint64_t> goes_on_from;
 
   bool operator==(const Presence&) const = default;
 };

@@ -28,10 +28,7 @@ SessionName read_name(const stored::SessionName& in) {
   return {SubscriberId{in.subscriber()}, in.number(), from_ms(in.began())};
 }
 
-}  // namespace
-
-std::string encode(const SessionReport& report) {
-  stored::Report out;
+void write_report(const SessionReport& report, stored::Report& out) {
   write_name(report.name, *out.mutable_name());
   out.set_screen(report.screen);
   out.set_screens(report.screens);
@@ -53,12 +50,9 @@ std::string encode(const SessionReport& report) {
     stay.set_arrived(ms_into(report.name, arrived));
     stay.set_sent_ms(sent.count());
   }
-  return versioned(out);
 }
 
-SessionReport decode_report(std::string_view value) {
-  stored::Report in;
-  parse_into(in, value);
+SessionReport read_report(const stored::Report& in) {
   SessionReport report{.name = read_name(in.name()),
                        .screen = static_cast<std::uint8_t>(in.screen()),
                        .screens = static_cast<std::uint8_t>(in.screens()),
@@ -78,6 +72,30 @@ SessionReport decode_report(std::string_view value) {
   }
   return report;
 }
+
+}  // namespace
+
+std::string encode(const Bill& bill) {
+  stored::Report out;
+  for (const SessionReport& session : bill.sessions) {
+    write_report(session, out.has_name() ? *out.add_later_sessions() : out);
+  }
+  return versioned(out);
+}
+
+Bill decode_bill(std::string_view value) {
+  stored::Report in;
+  parse_into(in, value);
+  Bill bill{{read_report(in)}};
+  for (const stored::Report& later : in.later_sessions()) {
+    bill.sessions.push_back(read_report(later));
+  }
+  return bill;
+}
+
+std::string encode(const SessionReport& report) { return encode(Bill{{report}}); }
+
+SessionReport decode_report(std::string_view value) { return decode_bill(value).total(); }
 
 std::string encode(const Household& household) {
   stored::Household out;

@@ -7,6 +7,7 @@
 #include "base/core/directory.h"
 #include "base/core/error.h"
 #include "base/core/inventory.h"
+#include "service/store/bill.h"
 #include "service/store/viewing_record.h"
 
 namespace google::protobuf {
@@ -29,7 +30,8 @@ using Entries = std::map<std::string, std::string>;  // keys and their values
 std::string versioned(const google::protobuf::MessageLite& message);  // any value is stored so
 std::string encode(const Entries& entries);
 std::string encode(const ViewingRecord& record);
-std::string encode(const SessionReport& report);
+std::string encode(const Bill& bill);
+std::string encode(const SessionReport& report);  // as a bill of one session
 std::string encode(const Household& household);
 std::string encode(const Orders& orders);
 std::string encode(Date date);
@@ -56,7 +58,8 @@ bool shows_damage(std::string_view value);
 void parse_into(google::protobuf::MessageLite& message, std::string_view value);
 Entries decode_entries(std::string_view value);
 ViewingRecord decode_viewing(std::string_view value);
-SessionReport decode_report(std::string_view value);
+Bill decode_bill(std::string_view value);
+SessionReport decode_report(std::string_view value);  // the bill's total
 Household decode_household(std::string_view value);
 Orders decode_orders(std::string_view value);
 Date decode_date(std::string_view value);

@@ -202,8 +202,8 @@ void EtcdSessionStore::report(const SessionReport& report, std::function<void(Ti
                                    done = std::move(done)](Time now) {
     if (--*left == 0) done(now);
   };
-  const auto merge = [=](SessionReport& record) {
-    record.merge(report);
+  const auto merge = [=](Bill& bill) {
+    bill.merge(report);
     return half_done;
   };
   const auto seat = [=, this](Household& household) {
@@ -216,7 +216,8 @@ void EtcdSessionStore::report(const SessionReport& report, std::function<void(Ti
   const BatchWriter::Bar bar = if_forgotten(subscriber, report.name.began, half_done);
   // A closing save is answered only once its last report is stored.
   const Lane lane = report.is_final() ? Lane::kOwed : Lane::kOthers;
-  batcher_->submit(keys::of(report.name), kRecord, anchor, {edit(decode_report, merge), bar}, lane);
+  batcher_->submit(keys::of(Bill::name_for(report)), kRecord, anchor,
+                   {edit(decode_bill, merge), bar}, lane);
   batcher_->submit(keys::household(subscriber), kHousehold, anchor,
                    {edit(decode_household, seat), bar}, lane);
 }
