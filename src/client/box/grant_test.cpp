@@ -330,7 +330,6 @@ TEST_F(Viewing, ThatItsViewerOpensAgainOutlastsALateGoodbye) {
   EXPECT_TRUE(plays(come_back(later)));
 }
 
-// An open bug: the servers take only the close of a viewing's latest session.
 TEST_F(Viewing, ExpectedToFailEndsAtAGoodbyeAfterALookThoughTheStoreIsThenSilent) {
   const std::string grant = say_goodbye_after(Opening::kReconnect).first;
   set_licensed(false);
@@ -467,6 +466,25 @@ TEST_F(Viewing, APlayersRecordHasOnlyWhatIsKnown) {
   EXPECT_EQ(records().at(1).stalls, 5);
 }
 
+TEST_F(Viewing, HasOneRecordThoughItsPlayerComesBackAtOtherNodes) {
+  const std::string grant = play_and_close(CloseReason::kSuspended);
+  const store::SessionName name = records().at(0).name;
+  for (const CloseReason reason : {CloseReason::kSuspended, CloseReason::kQuit}) {
+    Home& player = come_back(grant);
+    play_for(player, 4s);
+    EXPECT_FALSE(records().at(0).is_final());
+    player.box.player_reported({.frames_watched = 100, .stalls = 1});
+    player.box.close(now, reason);
+    run(1s);
+  }
+  ASSERT_EQ(records().size(), 1);
+  EXPECT_EQ(records()[0].name, name);
+  EXPECT_EQ(records()[0].watched, 8s);
+  EXPECT_EQ(records()[0].stalls, 2);
+  EXPECT_NEAR(to_seconds(records()[0].sent()), 4 + 2 * 7, 1);
+  EXPECT_EQ(records()[0].end, SessionEnd::kQuit);
+}
+
 TEST_F(Viewing, ThatNeverPlayedEndsAtItsCloseOrSoonAfterAndLeavesNoRecord) {
   for (const CloseReason reason :
        {CloseReason::kSuspended, CloseReason::kQuit, CloseReason::kDisplaced}) {
@@ -598,13 +616,41 @@ TEST_F(Viewing, WhoseScreenWentOnToAFilmOfOtherServersStaysShutWhileTheStoreIsSi
   EXPECT_FALSE(plays(come_back(grant)));
 }
 
-TEST_F(Viewing, ExpectedToFailWhoseScreenWentOnStaysShutThoughThoseServersAreDownToo) {
+TEST_F(Viewing, WhoseScreenWentOnStaysShutThoughThoseServersAreDownToo) {
   const std::string grant = die_and_go_on_to_a_film_of_server_1();
   servers[1].stopped = true;
   run(5s);
   set_licensed(false);
   store_answers = false;
+  EXPECT_FALSE(plays(come_back(grant)));
+}
+
+// An open bug: a server that has restarted answers as one does that never saw the screen.
+TEST_F(Viewing, ExpectedToFailWhoseScreenWentOnStaysShutThoughThoseServersHaveRestarted) {
+  const std::string grant = die_and_go_on_to_a_film_of_server_1();
+  servers[1].stopped = true;
+  servers.emplace_back(*this, ServerId{1});
+  run(10s);
+  set_licensed(false);
+  store_answers = false;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(plays(come_back(grant))), "plays");
+}
+
+TEST_F(Viewing, ThatWasFinishedElsewhereIsOverForWhoeverWantsItOnlyIfOpen) {
+  for (const bool finishes : {false, true}) {
+    const std::string grant = play_and_close(CloseReason::kSuspended);
+    Home& elsewhere = watch(for_a_player(2));
+    play_for(elsewhere, 2s);
+    elsewhere.box.reached({100, finishes}, now);
+    elsewhere.box.close(now, finishes ? CloseReason::kEnd : CloseReason::kSuspended);
+    run(1s);
+    Home& player = homes.emplace_back(*this, for_a_player(1));
+    player.box.reopen(now, {kFilm, grant, true}, 120);
+    run(3s);
+    EXPECT_NE(plays(player), finishes);
+    player.box.close(now);
+    run(1s);
+  }
 }
 
 TEST_F(Viewing, ThatPlayedOnlyWhileTheStoreWasDownOutlastsItsLicenceUnlessItWasClosed) {

@@ -202,6 +202,7 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
   if (!evidence.verified) ++counters_["ticket_rejected"];
   queries_[screen] = {title.id};
   search.shown = evidence.verified;
+  search.ends_with_its_film = want.only_if_open();
   if (want.only_if_open()) search.widen_to(Scope::kEveryFilm);
   if (want.reconnects() && predates_protection(claim, evidence.verified, title)) {
     search.widen_to(Scope::kEveryWitness);

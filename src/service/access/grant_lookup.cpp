@@ -24,9 +24,14 @@ void GrantLookup::ask(Time now, const Search& search, Done done) {
 }
 
 void GrantLookup::hear(Time now, std::uint64_t number, const store::Recalled& recalled) {
-  auto& [screen, film, title, scope, found, shown] = open_.at(number).search;
+  auto& [screen, film, title, scope, found, shown, ends_with_its_film] = open_.at(number).search;
   const std::optional<store::StoredGrant>& stored = recalled.grant;
   if (stored && (!found || stored->session_began >= found->session_began)) found = stored;
+  const store::SavedPlace* place = recalled.places.own(screen.second);
+  if (ends_with_its_film && found && found->is_open() && place != nullptr &&
+      place->place.finished && place->began >= found->session_began) {
+    found->end = store::SessionEnd::kEnd;
+  }
   if (scope == Scope::kThisFilm || !found || !found->is_open()) return settle(now, number);
   store_.list(screen.first,
               [this, number](Time then, const std::vector<store::Position>& positions) {
@@ -36,8 +41,10 @@ void GrantLookup::hear(Time now, std::uint64_t number, const store::Recalled& re
 
 void GrantLookup::hear(Time now, std::uint64_t number,
                        const std::vector<store::Position>& positions) {
-  auto& [screen, film, title, scope, found, shown] = open_.at(number).search;
-  if (found && store::has_gone_on(screen.second, film, found->session_began, positions)) {
+  Search& search = open_.at(number).search;
+  std::optional<store::StoredGrant>& found = search.found;
+  if (found &&
+      store::has_gone_on(search.screen.second, search.film, found->session_began, positions)) {
     found->end = store::SessionEnd::kDisplaced;
   }
   settle(now, number);

@@ -28,6 +28,7 @@ class GrantLookup {
     // A server's word, which stands unless the store knows of that session or a later one.
     std::optional<store::StoredGrant> found;
     std::optional<auth::Grant> shown;  // by the box, with a signature that holds
+    bool ends_with_its_film = false;   // otherwise a player may go back from the end
 
     void widen_to(Scope least) { scope = std::max(scope, least); }
   };

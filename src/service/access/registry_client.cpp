@@ -38,14 +38,17 @@ void RegistryClient::tell_admitted(Time now, ScreenId screen, const auth::Grant&
   Viewing viewing = viewing_of(Viewing::ADMITTED, screen, grant.title, grant.session);
   viewing.set_began_ms(grant.began.time_since_epoch().count());
   viewing.set_ends_ms(grant.ends.time_since_epoch().count());
+  viewing.set_opened_ms(grant.opened.time_since_epoch().count());
   const auto question = pose(now, std::move(viewing), std::move(done), Quorum::kOneWitness);
   // Losing them all settles nothing: a node that is cut off sends the box elsewhere meanwhile.
   question->second.awaited.clear();
 }
 
-void RegistryClient::tell_closed(ScreenId screen, TitleId title, std::uint64_t session) {
-  send(viewing_of(Viewing::CLOSED, screen, directory_.edition_of(title), session),
-       Quorum::kAllThatAreUp);
+void RegistryClient::tell_closed(ScreenId screen, TitleId title, std::uint64_t session,
+                                 std::optional<store::Date> left) {
+  Viewing viewing = viewing_of(Viewing::CLOSED, screen, directory_.edition_of(title), session);
+  if (left) viewing.set_opened_ms(left->time_since_epoch().count());
+  send(viewing, Quorum::kAllThatAreUp);
 }
 
 void RegistryClient::ask(Time now, ScreenId screen, TitleId title, Done done, Quorum quorum) {
@@ -104,6 +107,7 @@ void RegistryClient::hear(ServerId server, const wire::link::ViewingReply& reply
   const auto found = open_.find(reply.question());
   if (found == open_.end()) return;
   Question& question = found->second;
+  ++question.answers;
   if (reply.protected_ms() != 0) {
     note_protection(question.title, std::chrono::milliseconds(reply.protected_ms()));
   }
@@ -141,8 +145,11 @@ void RegistryClient::lose(ServerId server) {
 void RegistryClient::settle(Questions::iterator question) {
   Question& settled = settled_.emplace_back(std::move(open_.extract(question).mapped()));
   const store::Date began = settled.grant.session_began;
+  // A server that has not answered may be the only one to know of the screen's next film.
+  const bool may_have_gone_on =
+      settled.went_on > began || settled.answers < directory_.servers.size();
   if (settled.verdict == Verdict::kAdmitted && settled.quorum == Quorum::kOfEveryTitle &&
-      (settled.surely_open < began || settled.went_on > began)) {
+      (settled.surely_open < began || may_have_gone_on)) {
     settled.verdict = Verdict::kInDoubt;
   }
 }

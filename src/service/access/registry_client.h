@@ -33,7 +33,9 @@ class RegistryClient {
       : directory_(directory), links_(links) {}
 
   void tell_admitted(Time now, ScreenId screen, const auth::Grant& grant, Done done);
-  void tell_closed(ScreenId screen, TitleId title, std::uint64_t session);
+  // `left` is the date at which the viewing was opened, if its viewer has said goodbye.
+  void tell_closed(ScreenId screen, TitleId title, std::uint64_t session,
+                   std::optional<store::Date> left = {});
   void ask(Time now, ScreenId screen, TitleId title, Done done,
            Quorum quorum = Quorum::kOneWitness);
   bool reaches_a_holder(TitleId title) const;
@@ -58,6 +60,7 @@ class RegistryClient {
     // When the latest sessions began that a server is sure of, and that one knows in another title.
     std::optional<store::Date> surely_open;
     std::optional<store::Date> went_on;
+    std::size_t answers = 0;
   };
   using Questions = std::map<std::uint64_t, Question>;
 

@@ -16,14 +16,26 @@ std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, Access
   const TitleId title{viewing.title()};
   if (viewing.state() == Viewing::ADMITTED &&
       (admissions_.size() < kMaxViewings || admissions_.contains(screen))) {
-    admissions_[screen] = {title, viewing.session(), now + kMemory, viewing.began_ms(),
-                           viewing.ends_ms()};
+    Admission& admission = admissions_[screen];
+    const bool has_left = admission.has_left && admission.title == title &&
+                          admission.opened_ms == viewing.opened_ms();
+    admission = {.title = title,
+                 .session = viewing.session(),
+                 .until = now + kMemory,
+                 .began_ms = viewing.began_ms(),
+                 .ends_ms = viewing.ends_ms(),
+                 .opened_ms = viewing.opened_ms(),
+                 .has_left = has_left,
+                 .closed = has_left};
   }
   const auto found = admissions_.find(screen);
   const bool known = found != admissions_.end() && found->second.title == title;
   if (viewing.state() == Viewing::CLOSED) {
+    if (!known) return std::nullopt;
     // An older session's last word may come after a newer one's admission.
-    if (known && found->second.session == viewing.session()) found->second.closed = true;
+    Admission& admission = found->second;
+    admission.has_left |= viewing.opened_ms() != 0 && viewing.opened_ms() == admission.opened_ms;
+    admission.closed |= admission.has_left || admission.session == viewing.session();
     return std::nullopt;
   }
   wire::link::ViewingReply reply;

@@ -33,7 +33,9 @@ class AdmissionRegistry {
     // These are for an access node to judge, which knows the date and can ask the store.
     std::int64_t began_ms = 0;
     std::int64_t ends_ms = 0;
-    bool closed = false;  // a restored store may say that the grant is open
+    std::int64_t opened_ms = 0;
+    bool has_left = false;  // its viewer has said goodbye, which ends all of the viewing's sessions
+    bool closed = false;    // a restored store may say that the grant is open
   };
 
   void forget_old(Time now);

@@ -10,12 +10,13 @@ using wire::link::Viewing;
 class AdmissionRegistryTest : public testing::Test {
  protected:
   bool say(Viewing::State state, std::uint64_t subscriber, std::uint64_t title,
-           std::uint64_t session = 0) {
+           std::uint64_t session = 0, std::int64_t opened_ms = 0) {
     Viewing viewing;
     viewing.set_state(state);
     viewing.set_subscriber(subscriber);
     viewing.set_title(title);
     viewing.set_session(session);
+    viewing.set_opened_ms(opened_ms);
     return registry_.hear(now_, AccessId{0}, viewing)
         .value_or(wire::link::ViewingReply{})
         .admitted();
@@ -41,6 +42,17 @@ TEST_F(AdmissionRegistryTest, OnlyTheNewestSessionsCloseEndsAnAdmission) {
   EXPECT_TRUE(say(Viewing::QUERY, 1, 7));
   say(Viewing::CLOSED, 1, 7, 101);
   EXPECT_FALSE(say(Viewing::QUERY, 1, 7));
+}
+
+TEST_F(AdmissionRegistryTest, AGoodbyeEndsEverySessionOfItsOpeningInEitherOrder) {
+  say(Viewing::ADMITTED, 1, 7, 100, 5);
+  say(Viewing::ADMITTED, 1, 7, 101, 5);
+  say(Viewing::CLOSED, 1, 7, 100, 5);
+  EXPECT_FALSE(say(Viewing::QUERY, 1, 7));
+  EXPECT_FALSE(say(Viewing::ADMITTED, 1, 7, 102, 5));
+  EXPECT_TRUE(say(Viewing::ADMITTED, 1, 7, 103, 6));
+  say(Viewing::CLOSED, 1, 7, 100, 5);
+  EXPECT_TRUE(say(Viewing::QUERY, 1, 7));
 }
 
 TEST_F(AdmissionRegistryTest, KeepsWhatItHasWhenFullAndForgetsInTheEnd) {
