@@ -113,6 +113,8 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Players that cannot splice](players-that-cannot-splice.md)
 - [What a distant player has seen](what-a-distant-player-has-seen.md)
 - [Behind a proxy](behind-a-proxy.md)
+- [One gateway holds a viewing](one-gateway-holds-a-viewing.md)
+- [What a gateway cannot know](what-a-gateway-cannot-know.md)
 - [HLS from a box](hls-from-a-box.md)
 - [One MP4 for apps, and its protection](one-mp4-for-apps.md)
 - [Renditions](renditions.md)

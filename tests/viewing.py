@@ -63,6 +63,10 @@ def sessions(cluster: Cluster) -> list[dict[str, Any]]:
     return found
 
 
+def is_watching(cluster: Cluster, subscriber: int) -> bool:
+    return any(session["subscriber"] == subscriber for session in sessions(cluster))
+
+
 def share_a_stream(cluster: Cluster, *subscribers: int) -> bool:
     """Whether all of them have merged into one service stream."""
     feeds = [

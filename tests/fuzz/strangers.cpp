@@ -8,10 +8,12 @@
 #include "client/gateway/attachments.h"
 #include "client/gateway/hls/sessions.h"
 #include "client/gateway/listener.h"
+#include "client/gateway/peers.h"
 #include "client/gateway/rack.h"
 #include "client/gateway/rtsp/connection.h"
 #include "client/gateway/rtsp/pass_book.h"
 #include "client/gateway/web/site.h"
+#include "client/gateway/whereabouts.h"
 #include "mutate.h"
 #include "targets.h"
 
@@ -56,6 +58,8 @@ std::string converse(gateway::Protocol serve, const std::string& input) {
   gateway::hls::Sessions sessions(cache);
   static gateway::rtsp::PassBook passes("");  // nobody is admitted, so it writes nothing
   asio::io_context context;
+  gateway::Peers peers(cluster, node, keys, context.get_executor());
+  gateway::Whereabouts whereabouts;
   gateway::Attachments attachments(keys, context.get_executor());
   const gateway::Services services{cluster,
                                    node,
@@ -64,6 +68,8 @@ std::string converse(gateway::Protocol serve, const std::string& input) {
                                    attachments,
                                    rack,
                                    sessions,
+                                   peers,
+                                   whereabouts,
                                    passes,
                                    lobby,
                                    incidents,

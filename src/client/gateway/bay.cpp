@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "client/gateway/tuner.h"
 #include "client/gateway/workers.h"
 
 namespace kvod::gateway {
@@ -49,8 +50,7 @@ void Slot::fail(const std::string& why) {
   spdlog::error("a viewing failed: {}", why);
   bay.count(Incident::kFailed);
   if (!set_top) return;
-  tell({.kind = settop::Notice::Kind::kClosed,
-        .text = "Stopped: the gateway had a fault; try again"});
+  tell(Tuner::notice_of_failure());
   failed = true;
   listing = false;
 }

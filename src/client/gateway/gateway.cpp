@@ -14,12 +14,14 @@
 #include "client/gateway/hls/sessions.h"
 #include "client/gateway/hub_watch.h"
 #include "client/gateway/listener.h"
+#include "client/gateway/peers.h"
 #include "client/gateway/pressure.h"
 #include "client/gateway/rack.h"
 #include "client/gateway/rtsp/connection.h"
 #include "client/gateway/rtsp/pass_book.h"
 #include "client/gateway/store_watch.h"
 #include "client/gateway/web/site.h"
+#include "client/gateway/whereabouts.h"
 #include "client/gateway/workers.h"
 
 namespace kvod::gateway {
@@ -62,6 +64,19 @@ struct StrainGauge {
   Pressure pressure;
 };
 
+std::unique_ptr<boost::asio::ssl::context> certificate_of(const cluster::Node& node) {
+  if (node.certificate.empty()) return nullptr;
+  return tls::load_certificate(node.certificate, node.private_key);
+}
+
+void open_ports(const Services& services) {
+  const cluster::Node& node = services.node;
+  listen(node.address, rtsp::serve, services);
+  listen(node.second_address(), web::serve, services);
+  spdlog::info("RTSP at {}, web site at {}", node.address.to_string(),
+               node.second_address().to_string());
+}
+
 }  // namespace
 
 void run(const cluster::Cluster& cluster, std::uint32_t id) {
@@ -75,16 +90,16 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   Library library;
   hls::Cache cache(kSpareCacheBytes);
   hls::Sessions sessions(cache);
+  Whereabouts whereabouts;
   rtsp::PassBook passes(node.folder / "passes");
-  const auto tls = node.certificate.empty()
-                       ? nullptr
-                       : tls::load_certificate(node.certificate, node.private_key);
+  const auto tls = certificate_of(node);
   // Connections post to the rack as they die, and the rack's tasks hold their strands. So the
   // workers are ended while the rack lives, and destroyed only after it.
   Workers connections(thread_count());
   Workers errands(1);
   Workers encoders(thread_count());
   Workers store_reader(1);
+  Peers peers(cluster, node, keys, connections.get_executor());
   Attachments attachments(keys, store_reader.get_executor());
   const std::size_t bays = thread_count();
   Rack rack(cluster, bays, incidents, node.hub);
@@ -99,6 +114,8 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
       attachments,
       rack,
       sessions,
+      peers,
+      whereabouts,
       passes,
       lobby,
       incidents,
@@ -138,10 +155,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   sampler.set(io::Loop::now());
 
   const std::jthread hub_watcher(watch_hub, std::ref(hub_watch), std::cref(services));
-  listen(node.address, rtsp::serve, services);
-  listen(node.second_address(), web::serve, services);
-  spdlog::info("RTSP at {}, web site at {}", node.address.to_string(),
-               node.second_address().to_string());
+  open_ports(services);
   loop.run();
   rack.shut_down();
 }

@@ -20,6 +20,10 @@ struct Pass {
   // Which protection the viewing began under, so that it goes on under that. May be empty.
   std::string begun_under;
 
+  // The same for every copy of one viewing's pass.
+  using Name = std::pair<ScreenId, std::string>;
+  Name name() const { return {token.claim.screen_id(), grant}; }
+
   // For `begun_under`. A viewer cannot make one, or they could pass for older than a protection.
   std::string mark_of(const std::optional<Protection>& protection, const auth::Keys& keys) const;
 

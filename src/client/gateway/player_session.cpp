@@ -28,13 +28,21 @@ void PlayerSession::press(settop::Press key, Duration delay) {
 void PlayerSession::open(Time now, std::optional<FrameIndex> frame, box::Opening opening) {
   ensure(!is_open(), "a player's session is closed before it opens again");
   const bool is_chosen = opening == box::Opening::kChosen;
-  sitting_ = is_chosen ? Sitting{.reached_at = now, .heard_at = {now, now}}
+  sitting_ = is_chosen ? Sitting{.is_attended = true, .reached_at = now, .heard_at = {now, now}}
                        : Sitting{.may_only_refill = true, .reached_at = now - kLongAgo};
   tuning_ = {.frame = frame, .opening = opening};
   tune_in();
 }
 
+void PlayerSession::go_on(std::optional<FrameIndex> frame) {
+  ensure(!is_open(), "a player's session is closed before it goes on");
+  sitting_.named.reset();
+  tuning_ = {.frame = frame, .opening = box::Opening::kReconnect};
+  tune_in();
+}
+
 void PlayerSession::tune_in() {
+  figures_ = {};
   stage_ = Stage::kOpening;
   tuning_.film = order_.title;
   if (const auto granted = auth::Grant::read(order_.grant)) {
@@ -56,7 +64,9 @@ void PlayerSession::suspend() {
 
 void PlayerSession::key_pressed() {
   sitting_.may_only_refill = false;
-  if (sitting_.cut_off_for < kLongOutage) deck_.call(Signal::kKeyPressed);
+  if (sitting_.cut_off_for >= kLongOutage) return;
+  sitting_.is_attended = true;
+  deck_.call(Signal::kKeyPressed);
 }
 
 void PlayerSession::key_pressed_since(Time earliest) {
@@ -106,8 +116,9 @@ void PlayerSession::reports(Time now, const Report& report) {
     if (std::exchange(sitting_.lull, Lull::kNone) == Lull::kPause) key_pressed();
     plays();
   }
-  sitting_.stalls += report.stalls;
-  deck_.call(Deck::PlayerReported{timeline_->frame_at(sitting_.watched), sitting_.stalls});
+  if (!std::exchange(sitting_.is_out_of_sight, false)) figures_.watched += played;
+  figures_.stalls += report.stalls;
+  deck_.call(Deck::PlayerReported{timeline_->frame_at(figures_.watched), figures_.stalls});
   reached({std::min(timeline_->frame_at(place), timeline_->extent.last()),
            place >= timeline_->length() - kLastMoments, Evidence::kReported},
           sitting_.reached_at);
@@ -123,7 +134,6 @@ Seconds PlayerSession::follow_picture(Time now, Seconds place) {
   if (moved == 0) return 0;
   const Seconds played = std::clamp(moved, 0.0, to_seconds(now - set_off_at));
   sitting_.reached_at = std::min(now, set_off_at + to_duration(played));
-  sitting_.watched += played;
   return played;
 }
 
@@ -166,7 +176,14 @@ void PlayerSession::fetches() {
 }
 
 void PlayerSession::went_without_film(Duration length) {
-  if (length >= kLongOutage) deck_.call(Signal::kLeftAlone);
+  if (length < kLongOutage) return;
+  sitting_.is_attended = false;
+  deck_.call(Signal::kLeftAlone);
+}
+
+void PlayerSession::lost_sight() {
+  sitting_.is_out_of_sight = true;
+  sitting_.is_attended = false;
 }
 
 void PlayerSession::was_cut_off(Duration length) {
@@ -204,6 +221,10 @@ void PlayerSession::tell(const settop::Notice& notice) {
   }
   if (notice.kind == kAdmitted) {
     stage_ = Stage::kOpen;
+    // A box takes every reconnection for unattended.
+    if (tuning_.opening == box::Opening::kReconnect && sitting_.is_attended) {
+      deck_.call(Signal::kKeyPressed);
+    }
     recall_place_to_spare();
   }
   if (notice.kind == kRefused || notice.kind == kClosed) stage_ = Stage::kShut;

@@ -41,6 +41,9 @@ class PlayerSession final : public settop::Screen {
       : order_(std::move(order)), deck_(deck), player_(player) {}
 
   void open(Time now, std::optional<FrameIndex> frame, box::Opening opening);
+  // The same for a player that has been silent, or at another gateway. All that is known of it
+  // holds.
+  void go_on(std::optional<FrameIndex> frame);
   void forget_grant() { order_.grant.clear(); }  // so the film is opened by its name
   void quit();                                   // the viewer has left
   void suspend();                                // the player may come back
@@ -65,6 +68,7 @@ class PlayerSession final : public settop::Screen {
   // The same as `key_pressed`, for a key that may be all that a new session knows of the past.
   void key_pressed_since(Time earliest);
   void went_without_film(Duration length);
+  void lost_sight();  // another session may count what it watches until its next report
   // How long the player has just been out of touch, or 0. A key that comes then may be that old.
   void was_cut_off(Duration length);
   // For a player that speaks every second while it is awake. Call it before heeding what it said.
@@ -91,11 +95,12 @@ class PlayerSession final : public settop::Screen {
   // Why the picture has stood still.
   enum class Lull : std::uint8_t { kNone, kPause, kOutage };
 
-  // What has been learned since the box last opened.
+  // What has been learned since the player last came to this gateway.
   struct Sitting {
     // A reconnection's first reports have no earlier one to be dated by.
     bool is_undated() const { return !heard_at[0]; }
 
+    bool is_attended = false;      // as the box was last told
     bool may_only_refill = false;  // the player came back by itself, and has not been seen to play
     bool saw_the_end = false;
     std::optional<FrameIndex> saved;  // in the store, once that has answered
@@ -110,6 +115,11 @@ class PlayerSession final : public settop::Screen {
     std::optional<Time> spoke_at;
     Duration cut_off_for{};
     Lull lull = Lull::kNone;
+    bool is_out_of_sight = false;
+  };
+
+  // What the record of the box's present session says.
+  struct Figures {
     Seconds watched = 0;
     std::uint32_t stalls = 0;
   };
@@ -128,6 +138,7 @@ class PlayerSession final : public settop::Screen {
   std::optional<Timeline> timeline_;
   Phase live_edge_ = Phase::already();
   Sitting sitting_;
+  Figures figures_;
 };
 
 }  // namespace kvod::gateway

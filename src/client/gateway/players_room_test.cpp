@@ -25,7 +25,6 @@ class PlayersRoom : public box::test::Field {
     for (HlsPlayer& player : players_) {
       player.quit();
       player.mode = Device::Mode::kOff;
-      player.is_connected = false;
     }
     play(30s);
     return fill(says);

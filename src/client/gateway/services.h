@@ -19,7 +19,9 @@ class context;  // NOLINT(readability-identifier-naming)
 namespace kvod::gateway {
 
 class Attachments;
+class Peers;
 class Rack;
+class Whereabouts;
 namespace hls {
 class Sessions;
 }
@@ -36,6 +38,8 @@ struct Services {
   Attachments& attachments;
   Rack& rack;
   hls::Sessions& hls;
+  Peers& peers;
+  Whereabouts& whereabouts;
   rtsp::PassBook& passes;
   Lobby& lobby;
   Incidents& incidents;

@@ -292,7 +292,7 @@ class HlsPlayer final : public Player, settop::BlockStore {
     if (!viewing_ || now_ < next_tick_) return;
     next_tick_ = now_ + 1s;
     if (mode != Mode::kOff) report({});
-    if (!viewing_->tick(now_, is_connected)) session_->suspend();
+    viewing_->tick(now_);
   }
 
   bool says_where_it_is() const override { return says_ != Says::kNothing; }
@@ -317,7 +317,6 @@ class HlsPlayer final : public Player, settop::BlockStore {
   }
 
   std::vector<hls::SegmentIndex> slates;
-  bool is_connected = true;  // a browser stays so after its page has gone
 
  private:
   static constexpr Seconds kHolds = 30;

@@ -46,6 +46,11 @@ void Tuner::run(std::function<void(Time, settop::SetTop&)> task) {
   });
 }
 
+settop::Notice Tuner::notice_of_failure() {
+  return {.kind = settop::Notice::Kind::kClosed,
+          .text = "Stopped: the gateway had a fault; try again"};
+}
+
 void Tuner::attempt(const std::function<void()>& work) try {
   work();
 } catch (const std::exception& error) {

@@ -33,6 +33,7 @@ class Tuner final : public Deck {
   void run(std::function<void(Time, settop::SetTop&)> task);
   // Does it here and now. An exception ends this viewing, as one in its box would.
   void attempt(const std::function<void()>& work);
+  static settop::Notice notice_of_failure();
 
  private:
   Rack& rack_;

@@ -26,6 +26,10 @@ void Workers::work() {
       const Time woke = std::chrono::steady_clock::now();
       poll();
       std::this_thread::sleep_until(woke + kNap);
+    } catch (const std::logic_error& broken) {
+      // A viewing's own faults end in Slot::fail. This one is in what all players share.
+      spdlog::critical("an invariant is broken: {}", broken.what());
+      std::abort();
     } catch (const std::exception& error) {
       // A handler touches only its own player, whose trouble must not end the others' films.
       spdlog::error("a player's task failed: {}", error.what());

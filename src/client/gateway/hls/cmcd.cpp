@@ -47,6 +47,7 @@ Cmcd Cmcd::parse(std::string_view keys) {
     const auto& [key, value] = parts;
     if (key == "bl") cmcd.buffered = parse_length(value);
     if (key == "bs") cmcd.starved = value.empty() || value == "?1";
+    if (key == "sta") cmcd.is_seeking = value == "k";
   }
   return cmcd;
 }

@@ -11,6 +11,7 @@ namespace kvod::gateway::hls {
 struct Cmcd {
   std::optional<Seconds> buffered;  // "bl": the film that the player holds ahead of its picture
   bool starved = false;             // "bs": the picture has stalled since the last request
+  bool is_seeking = false;          // "sta=k", which only version 2 has
 
   // Takes any bytes, and passes over what it does not know.
   static Cmcd parse(std::string_view keys);

@@ -16,6 +16,9 @@ class Cursors {
   // `shown` is the earliest segment that the player's picture may be in.
   Step note(Time now, const Resource& segment, SegmentIndex shown);
 
+  // For a new session, which has been asked for nothing. A seek is still told from going on.
+  void forget_playlists() { cursors_.clear(); }
+
   // The earliest and the furthest segment that comes next in a playlist which it still reads.
   std::optional<std::pair<SegmentIndex, SegmentIndex>> span() const;
 

@@ -11,7 +11,15 @@
 namespace kvod::gateway::hls {
 
 struct Answer {
-  enum class Outcome : std::uint8_t { kOk, kGap, kForbidden, kNotFound, kDisplaced, kUnavailable };
+  enum class Outcome : std::uint8_t {
+    kOk,
+    kGap,
+    kForbidden,
+    kNotFound,
+    kDisplaced,
+    kUnavailable,
+    kElsewhere,  // another gateway may hold the viewing by now
+  };
 
   Outcome outcome = Outcome::kOk;
   std::string text;  // a playlist, or why not

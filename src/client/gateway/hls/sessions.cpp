@@ -1,5 +1,7 @@
 #include "client/gateway/hls/sessions.h"
 
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <boost/asio/strand.hpp>
@@ -25,7 +27,8 @@ void set_watching(const std::shared_ptr<Channel>& channel, bool watching) {
 
 }  // namespace
 
-// Gives a Viewing its box, its clock and its connections. It lives for as long as its timer runs.
+// Gives a Viewing its box and its clock, and keeps its connections out of the lobby. It lives for
+// as long as its timer runs.
 class Sessions::Session final : public settop::Screen,
                                 public std::enable_shared_from_this<Session> {
  public:
@@ -34,6 +37,7 @@ class Sessions::Session final : public settop::Screen,
         order_(order),
         keys_(services.keys),
         library_(services.library),
+        incidents_(services.incidents),
         strand_(asio::make_strand(services.threads)),
         timer_(strand_),
         tuner_(services.rack),
@@ -44,7 +48,7 @@ class Sessions::Session final : public settop::Screen,
     asio::post(strand_, [self = shared_from_this(), request = std::move(request), channel] {
       self->attach(channel);
       self->wake(!request.in_folder && !request.resource.form.is_mp4());
-      self->tuner_.attempt([&] { self->viewing_.ask(io::Loop::now(), request); });
+      self->attempt([&] { self->viewing_.ask(io::Loop::now(), request); });
       self->follow_admission();
     });
   }
@@ -53,13 +57,21 @@ class Sessions::Session final : public settop::Screen,
     const bool is_heard = admitted_;
     asio::post(strand_, [self = shared_from_this(), report] {
       self->wake(false);
-      self->tuner_.attempt([&] { self->viewing_.hear(io::Loop::now(), report); });
+      self->attempt([&] { self->viewing_.hear(io::Loop::now(), report); });
       self->follow_admission();
     });
     return is_heard;
   }
 
+  void forget_if_resting() {
+    asio::post(strand_, [self = shared_from_this()] {
+      self->viewing_.forget_if_resting(io::Loop::now());
+      self->follow_admission();
+    });
+  }
+
   bool is_admitted() const { return admitted_; }
+  bool is_held() const { return held_; }
 
   void tune(const Title& title) override {
     Title whole = library_.complete(title);
@@ -67,8 +79,9 @@ class Sessions::Session final : public settop::Screen,
     if (pass.grant.empty()) {
       pass.grant = session_.grant();
       pass.begun_under = pass.mark_of(whole.protection, keys_.get());
+      for (const auto& older : all_.of_screen(pass.name().first)) older->forget_if_resting();
       const std::scoped_lock lock(all_.mutex_);
-      all_.sessions_[name_of(pass)] = weak_from_this();
+      all_.sessions_[pass.name()] = weak_from_this();
     }
     // A node takes a player whose grant it does not know for a newcomer, with a new viewing.
     const auto viewing_of = [](const std::string& grant) {
@@ -113,7 +126,7 @@ class Sessions::Session final : public settop::Screen,
     void pass_on(const wire::BlockName& name, Cache::Ref package) {
       asio::post(strand_, [weak = session_, name, package = std::move(package)] {
         if (const auto session = weak.lock()) {
-          session->tuner_.attempt(
+          session->attempt(
               [&] { session->viewing_.arrived(io::Loop::now(), name.title, name.index, package); });
         }
       });
@@ -123,6 +136,15 @@ class Sessions::Session final : public settop::Screen,
     asio::any_io_executor strand_;
     std::weak_ptr<Session> session_;
   };
+
+  // An exception ends this viewing alone, also while it has no box to end it through.
+  void attempt(const std::function<void()>& work) try {
+    tuner_.attempt(work);
+  } catch (const std::exception& error) {
+    spdlog::error("a viewing failed: {}", error.what());
+    incidents_.count(Incident::kFailed);
+    viewing_.tell(io::Loop::now(), Tuner::notice_of_failure());
+  }
 
   // A viewing that goes on is held to its protection by Viewing, which may be an earlier one.
   void wake(bool begins_in_the_clear) {
@@ -139,16 +161,11 @@ class Sessions::Session final : public settop::Screen,
 
   void attach(const std::shared_ptr<Channel>& channel) {
     quiet_ticks_ = 0;
-    count_channels();
+    std::erase_if(channels_, [](const auto& known) { return known.expired(); });
     const auto is_it = [&](const auto& known) { return known.lock() == channel; };
     if (channels_.size() == kMostChannels || std::ranges::any_of(channels_, is_it)) return;
     channels_.push_back(channel);
     if (admitted_) set_watching(channel, true);
-  }
-
-  std::size_t count_channels() {
-    std::erase_if(channels_, [](const auto& channel) { return channel.expired(); });
-    return channels_.size();
   }
 
   void close_vanished_channels() {
@@ -161,7 +178,8 @@ class Sessions::Session final : public settop::Screen,
 
   void follow_admission() {
     if (session_.stage() == PlayerSession::Stage::kShut) tuner_.unplug();
-    set_admitted(session_.is_open());
+    held_ = viewing_.is_held();
+    set_admitted(viewing_.state() == Viewing::State::kServing);
   }
 
   void set_admitted(bool admitted) {
@@ -178,21 +196,19 @@ class Sessions::Session final : public settop::Screen,
   }
 
   void tick() {
-    tuner_.attempt(
+    attempt(
         [&] { viewing_.hear_of_copies(io::Loop::now(), library_.is_ruined(viewing_.edition())); });
-    bool stays = true;
-    tuner_.attempt([&] { stays = viewing_.tick(io::Loop::now(), count_channels() > 0); });
+    attempt([&] { viewing_.tick(io::Loop::now()); });
+    follow_admission();
     if (++quiet_ticks_ > kTicksBeforeDoubt) close_vanished_channels();
-    if (stays || !leave()) keep_ticking();
+    if (viewing_.state() != Viewing::State::kGone || !leave()) keep_ticking();
   }
 
   // False if a request is on its way, for it holds a reference beside the timer's.
   bool leave() {
     const std::scoped_lock lock(all_.mutex_);
     if (weak_from_this().use_count() > 1) return false;
-    all_.sessions_.erase(name_of(order_.pass));
-    session_.suspend();
-    set_admitted(false);
+    all_.sessions_.erase(order_.pass.name());
     return true;
   }
 
@@ -200,6 +216,7 @@ class Sessions::Session final : public settop::Screen,
   Order order_;
   const CurrentKeys& keys_;
   const Library& library_;
+  Incidents& incidents_;
   asio::any_io_executor strand_;
   asio::steady_timer timer_;
   Tuner tuner_;
@@ -208,6 +225,7 @@ class Sessions::Session final : public settop::Screen,
   std::vector<std::weak_ptr<Channel>> channels_;
   int quiet_ticks_ = 0;
   std::atomic<bool> admitted_ = false;
+  std::atomic<bool> held_ = false;
   bool ticking_ = false;
 };
 
@@ -221,17 +239,39 @@ bool Sessions::hear(const Pass& pass, const PageReport& report, const Services& 
   return find_or_begin({pass}, services)->hear(report);
 }
 
-bool Sessions::is_under_way(const Pass& pass) const {
+std::shared_ptr<Sessions::Session> Sessions::find(const Pass& pass) const {
   const std::scoped_lock lock(mutex_);
-  const auto found = sessions_.find(name_of(pass));
-  const auto session = found == sessions_.end() ? nullptr : found->second.lock();
+  const auto found = sessions_.find(pass.name());
+  return found == sessions_.end() ? nullptr : found->second.lock();
+}
+
+bool Sessions::is_under_way(const Pass& pass) const {
+  const std::shared_ptr<Session> session = find(pass);
   return session && session->is_admitted();
+}
+
+std::vector<std::shared_ptr<Sessions::Session>> Sessions::of_screen(ScreenId screen) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::shared_ptr<Session>> found;
+  for (auto each = sessions_.lower_bound({screen, ""});
+       each != sessions_.end() && each->first.first == screen; ++each) {
+    if (auto session = each->second.lock()) found.push_back(std::move(session));
+  }
+  return found;
+}
+
+bool Sessions::holds(const Pass& pass) const {
+  if (pass.grant.empty()) {
+    return std::ranges::any_of(of_screen(pass.name().first), &Session::is_held);
+  }
+  const std::shared_ptr<Session> session = find(pass);
+  return session && session->is_held();
 }
 
 std::vector<Pass> Sessions::passes_of(const auth::Token& token) const {
   const std::scoped_lock lock(mutex_);
   std::vector<Pass> passes;
-  for (auto each = sessions_.lower_bound(name_of({token}));
+  for (auto each = sessions_.lower_bound(Pass{token}.name());
        each != sessions_.end() && each->first.first == token.claim.screen_id(); ++each) {
     passes.push_back({token, each->first.second});
   }
@@ -246,11 +286,11 @@ void Sessions::ask(const Order& order, Request request, const std::shared_ptr<Ch
 std::shared_ptr<Sessions::Session> Sessions::find_or_begin(const Order& order,
                                                            const Services& services) {
   const std::scoped_lock lock(mutex_);
-  const auto found = sessions_.find(name_of(order.pass));
+  const auto found = sessions_.find(order.pass.name());
   std::shared_ptr<Session> session = found == sessions_.end() ? nullptr : found->second.lock();
   if (!session) {
     session = std::make_shared<Session>(*this, order, services);
-    if (!order.pass.grant.empty()) sessions_[name_of(order.pass)] = session;
+    if (!order.pass.grant.empty()) sessions_[order.pass.name()] = session;
   }
   return session;
 }

@@ -36,6 +36,9 @@ class Sessions {
   // False if that viewing is not under way here. News of its viewer then takes it up again.
   bool hear(const Pass& pass, const PageReport& report, const Services& services);
   bool is_under_way(const Pass& pass) const;
+  // Whether the viewing's requests belong at this gateway. A pass with no grant stands for any
+  // viewing of its screen.
+  bool holds(const Pass& pass) const;
   // Of the viewings that the token's screen has here.
   std::vector<Pass> passes_of(const auth::Token& token) const;
   // Begins the viewing if it is not under way. The token must have been checked.
@@ -44,15 +47,14 @@ class Sessions {
 
  private:
   class Session;
-  using Name = std::pair<ScreenId, std::string>;  // with the grant in its URLs
 
-  static Name name_of(const Pass& pass) { return {pass.token.claim.screen_id(), pass.grant}; }
-
+  std::shared_ptr<Session> find(const Pass& pass) const;
+  std::vector<std::shared_ptr<Session>> of_screen(ScreenId screen) const;
   std::shared_ptr<Session> find_or_begin(const Order& order, const Services& services);
 
   Cache& cache_;
   mutable std::mutex mutex_;
-  std::map<Name, std::weak_ptr<Session>> sessions_;
+  std::map<Pass::Name, std::weak_ptr<Session>> sessions_;
 };
 
 }  // namespace kvod::gateway::hls

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 using Button = settop::Press::Button;
 using Kind = settop::Notice::Kind;
 using Outcome = Answer::Outcome;
+using State = Viewing::State;
 using ::testing::HasSubstr;
 
 // Blocks of half a second, and so segments of one.
@@ -31,6 +32,9 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
 
   void run(Duration length) {
     for (const Time until = now + length; now < until; now += 500ms) {
+      if (const auto reason = std::exchange(closing_, std::nullopt)) {
+        box_says({.kind = Kind::kClosed, .close_reason = reason});
+      }
       if (opening && store_down && !first_frame) {
         if (now - Time() >= 15s) {
           box_says({.kind = Kind::kRefused, .refusal = box::Refusal::kStoreDown});
@@ -46,7 +50,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
       }
       if (!opening && !paused && !outage && film.id != unreachable) play();
       if (!store_down && std::exchange(recalling, false)) session.recall({stored});
-      stays = viewing.tick(now, connected);
+      viewing.tick(now);
     }
   }
 
@@ -54,13 +58,14 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
     std::optional<Answer> answer;
     const auto reply =
         std::make_shared<Request::Reply>([&](Answer given) { answer = std::move(given); });
-    viewing.ask(now, {.resource = resource,
-                      .start = start,
-                      .cmcd = {buffered, std::exchange(starved, false)},
-                      .capacity = Capacity::of(player, 6000),
-                      .in_folder = resource.kind != Resource::Kind::kMaster,
-                      .resumed_at = resumed_at,
-                      .reply = reply});
+    viewing.ask(now,
+                {.resource = resource,
+                 .start = start,
+                 .cmcd = {buffered, std::exchange(starved, false), std::exchange(seeking, false)},
+                 .capacity = Capacity::of(player, 6000),
+                 .in_folder = resource.kind != Resource::Kind::kMaster,
+                 .resumed_at = resumed_at,
+                 .reply = reply});
     for (const Time until = now + patience; !answer && now < until;) run(500ms);
     return answer;
   }
@@ -91,6 +96,12 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void tell(const settop::Notice& notice) override { viewing.tell(now, notice); }
   void box_says(const settop::Notice& notice) { session.tell(notice); }
   void says(Seconds picture) { viewing.hear(now, {picture}); }
+  // The player reads the steering manifest every 4 s, and asks for nothing else.
+  void beats(Duration length) {
+    for (const Time until = now + length; now < until; run(std::min<Duration>(4s, until - now))) {
+      viewing.hear(now, {});
+    }
+  }
 
   Time now;
   Title film = kFilm;                    // as the box has it
@@ -101,9 +112,8 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   Cache cache{0};
   PlayerSession session{{"film"}, *this, *this};
   Viewing viewing{6000, session, *this, cache};
-  bool connected = true;
   bool starved = false;
-  bool stays = true;
+  bool seeking = false;
 
   FrameIndex stored = 0;
   std::set<BlockIndex> lost;
@@ -154,6 +164,8 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
 
   void open(Tuning tuning) override {
     opening = true;
+    paused = starting = false;
+    has.clear();
     first_frame = tuning.frame;
     attended = tuning.opening == box::Opening::kChosen;
   }
@@ -190,8 +202,13 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void obey(Showing /*showing*/) {}
   void obey(Delivered delivered) { watched = delivered.frames; }
   void obey(PlayerReported totals) { figures = totals; }
-  void obey(box::CloseReason reason) { closed = closed.value_or(reason); }  // as in the record
+  void obey(box::CloseReason reason) {
+    closed = closed.value_or(reason);  // as in the record
+    closing_ = reason;
+    paused = true;
+  }
 
+  std::optional<box::CloseReason> closing_;
   std::optional<FrameIndex> seek_cut_short_;  // by a pause, so it takes effect with no film
   int tries_ = 0;                             // to start, since the last jump
 };

@@ -30,11 +30,17 @@ void Tracker::is_sent_to(Seconds start) {
 
 void Tracker::jumped(Time now, const Request& request) {
   const SegmentIndex segment = request.resource.segment;
+  // Nothing else tells a seek from going on, in a request that follows none here.
+  if (request.cmcd.is_seeking && course_ != Course::kSentOff) course_ = Course::kUnderWay;
   switch (std::exchange(course_, Course::kUnderWay)) {
     case Course::kCameBack:
       // The picture is somewhere before this segment, so only a place beyond shows that it plays.
       picture_ = segments_.start_of(segment);
       if (request.resumed_at) session_.began_unasked(request.resumed_at);
+      return;
+    case Course::kOutOfSight:
+      // This is no seek, and the film that it has taken elsewhere still shows that it plays.
+      picture_ = std::min(picture_, segments_.start_of(segment));
       return;
     case Course::kSentOff:
       begin(now, request);
@@ -58,7 +64,7 @@ void Tracker::begin(Time now, const Request& request) {
 
 void Tracker::asked(Time now, const Request& request, SegmentIndex first_lacking) {
   ends_at_ = kNever;
-  const auto [buffered, starved] = request.cmcd;
+  const auto [buffered, starved, is_seeking] = request.cmcd;
   if (source_ == Source::kPage) return;
   source_ = buffered ? Source::kCmcd : Source::kFetches;
   if (!buffered) return;
@@ -104,6 +110,12 @@ void Tracker::hear(Time now, const PageReport& report) {
   picture_ = *report.place;
   session_.reports(
       now, {picture_, report.stalls ? Buffer::kDry : Buffer::kUnknown, report.stalls.value_or(0)});
+}
+
+void Tracker::lost_sight() {
+  fell_silent();
+  course_ = course_ == Course::kCameBack ? course_ : Course::kOutOfSight;
+  session_.lost_sight();
 }
 
 // CMCD rides on requests, and after the last segment there are none.

@@ -24,11 +24,13 @@ class Tracker {
 
   void hear(Time now, const PageReport& report);
   void is_there(Time now);
+  void fell_silent() { ends_at_ = kNever; }
+  void lost_sight();  // another gateway may get some of its requests
 
   Seconds picture() const { return picture_; }
 
  private:
-  enum class Course : std::uint8_t { kCameBack, kSentOff, kUnderWay };
+  enum class Course : std::uint8_t { kCameBack, kSentOff, kUnderWay, kOutOfSight };
   enum class Source : std::uint8_t { kFetches, kCmcd, kPage };  // each better than the last
 
   void begin(Time now, const Request& request);

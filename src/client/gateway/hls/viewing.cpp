@@ -18,10 +18,10 @@ using Kind = Resource::Kind;
 constexpr Duration kLongestOpening = 30s;
 constexpr Duration kTimeToMend = 20s;
 constexpr Duration kLongWait = 3s;  // film from the cache comes sooner
-// A stock player never says that it has left. One that is paused keeps its connections open.
-constexpr Duration kGoneAfter = 10s;
-constexpr Duration kLongestPause = 10min;
-constexpr Duration kLongestBetweenHeartbeats = 20s;
+// A stock player never says that it has left, and its connection may be a proxy's. So one that is
+// silent for this long gives up its session, whether it is paused or gone.
+constexpr Duration kRestsAfter = 10s;
+constexpr Duration kLongestPause = 10min;  // with heartbeats, and then again at rest
 constexpr Duration kHeartbeatDue = 5s;
 // Reports come every second, which is too often to ask a cluster that has just refused.
 constexpr Duration kBetweenTakeUps = 5s;
@@ -32,15 +32,49 @@ void reply_to(const Request& request, Answer answer) {
   if (const auto reply = request.reply.lock()) (*reply)(std::move(answer));
 }
 
+bool may_follow(Viewing::State from, Viewing::State to) {
+  using enum Viewing::State;
+  switch (to) {
+    case kShut:
+      return from == kOpening || from == kDisplaced;
+    case kOpening:
+      return from == kShut || from == kResting;
+    case kServing:
+      return from == kOpening;
+    case kResting:
+    case kRuined:
+      return from == kServing;
+    default:
+      return from < kDisplaced || to == kGone;
+  }
+}
+
 }  // namespace
 
 Viewing::Viewing(double kbps, PlayerSession& session, Deck& deck, Cache& cache)
     : kbps_(kbps), session_(session), deck_(deck), cache_(cache) {}
 
+void Viewing::enter(Time now, State state, std::optional<Answer> refusal) {
+  ensure(may_follow(state_, state), "an HLS viewing's states follow in order");
+  if (state == State::kGone && !refusal) {
+    refusal = {.outcome = Outcome::kUnavailable,
+               .text = "the gateway has just ended this session; try again",
+               .next_session_decides = true};
+  }
+  state_ = state;
+  entered_at_ = now;
+  last_word_ = state > State::kResting ? refusal : std::nullopt;
+  if (state == State::kOpening || state == State::kServing) return;
+  steering_.reset();
+  borrowed_.clear();
+  if (!refusal) return;
+  waiting_.splice(waiting_.end(), parked_);
+  for (const Waiting& waiting : std::exchange(waiting_, {})) reply_to(waiting.request, *refusal);
+}
+
 void Viewing::ask(Time now, Request request) {
   busy_at_ = now;
   if (last_word_) return reply_to(request, *last_word_);
-  parting_ = Parting::kNone;
   waiting_.push_back({std::move(request), now});
   advance(now);
 }
@@ -60,7 +94,7 @@ void Viewing::hear(Time now, const PageReport& report) {
 
 // A player that holds minutes of film plays on, and may leave, with no request for more.
 void Viewing::take_up(Time now, const PageReport& report) {
-  if (session_.stage() == PlayerSession::Stage::kShut) {
+  if (may_open()) {
     if (now < next_take_up_ || title_.timeline.extent.empty()) return;
     open(now, {.start = reported_.value_or(0), .in_folder = true});
   }
@@ -71,37 +105,50 @@ void Viewing::heed(Time now, const PageReport& report) {
   tracker_->hear(now, report);
   if (!report.leaves) return;
   session_.quit();
-  parting_ = Parting::kSaidGoodbye;
-  refuse_all(
-      last_word_.emplace(Answer{Outcome::kForbidden, "the viewer has left; load the film again"}));
+  enter(now, State::kGone, Answer{Outcome::kForbidden, "the viewer has left; load the film again"});
 }
 
-bool Viewing::tick(Time now, bool is_connected) {
+void Viewing::tick(Time now) {
   advance(now);
-  // A browser keeps the idle connections of a page that it has closed.
-  const auto beats_within = [&](Duration time) {
-    return now <= heartbeat_at_.value_or(now) + time;
-  };
-  if (is_admitted() && (is_connected || heartbeat_at_) && beats_within(kHeartbeatDue)) {
-    tracker_->is_there(now);
+  if (is_admitted() && now <= heartbeat_at_.value_or(now) + kHeartbeatDue) tracker_->is_there(now);
+  const State next = state_after_silence(now);
+  if (next == state_) return;
+  if (state_ == State::kServing || state_ == State::kOpening) session_.suspend();
+  if (next == State::kResting) tracker_->fell_silent();
+  enter(now, next);
+}
+
+Viewing::State Viewing::state_after_silence(Time now) const {
+  const bool beats = heartbeat_at_ && now <= *heartbeat_at_ + kRestsAfter;
+  const bool is_silent = now >= busy_at_ + (beats ? kLongestPause : kRestsAfter);
+  const bool has_saved = now >= entered_at_ + kTimeToSave;
+  switch (state_) {
+    case State::kServing:
+      return is_silent ? State::kResting : state_;
+    case State::kResting:
+      return now >= entered_at_ + kLongestPause ? State::kGone : state_;
+    case State::kDisplaced:
+      return has_saved ? State::kShut : state_;
+    case State::kFailed:
+      return has_saved ? State::kGone : state_;
+    default:
+      return is_silent ? State::kGone : state_;
   }
-  const bool may_be_paused =
-      (heartbeat_at_ && beats_within(kGoneAfter)) ||
-      (is_connected && parting_ == Parting::kNone && beats_within(kLongestBetweenHeartbeats));
-  return parting_ != Parting::kSaidGoodbye && now < makes_way_at_ &&
-         now < busy_at_ + (may_be_paused ? kLongestPause : kGoneAfter);
+}
+
+void Viewing::forget_if_resting(Time now) {
+  if (state_ == State::kResting && waiting_.empty()) enter(now, State::kGone);
 }
 
 // The whole viewing ends, since a player that is refused one segment skips to the next.
 void Viewing::hear_of_copies(Time now, bool are_ruined) {
-  if (parting_ == Parting::kFilmIsRuined && !are_ruined) makes_way_at_ = now;
+  if (state_ == State::kRuined && !are_ruined) enter(now, State::kGone);
   if (!are_ruined || !is_admitted()) unruined_at_ = now;
   const auto is_stuck = [now](const Waiting& each) { return now >= each.since + kLongWait; };
   if (now < unruined_at_ + kTimeToMend || std::ranges::none_of(waiting_, is_stuck)) return;
-  parting_ = Parting::kFilmIsRuined;
   session_.suspend();
-  refuse_all(
-      last_word_.emplace(Answer{Outcome::kUnavailable, "no server has a whole copy of this film"}));
+  enter(now, State::kRuined,
+        Answer{Outcome::kUnavailable, "no server has a whole copy of this film"});
 }
 
 void Viewing::tune(const Title& title, std::string folder) {
@@ -115,29 +162,23 @@ void Viewing::tune(const Title& title, std::string folder) {
 
 void Viewing::tell(Time now, const settop::Notice& notice) {
   using enum settop::Notice::Kind;
-  if (last_word_) return;
+  if (state_ > State::kResting) return;
   if (notice.live) title_.timeline.extent = notice.live->extent;
   if (notice.kind == kAdmitted && title_.protection && title_.protection->keys.empty()) {
     session_.suspend();
-    parting_ = Parting::kSaidGoodbye;  // so the next request begins a viewing that looks again
-    refuse_all(last_word_.emplace(
-        Answer{Outcome::kUnavailable, "the gateway has yet to read this film's keys"}));
+    enter(now, State::kGone,
+          Answer{Outcome::kUnavailable, "the gateway has yet to read this film's keys"});
   } else if (notice.kind == kAdmitted) {
     admit(now, notice.frame);
     if (const auto report = std::exchange(unheeded_, std::nullopt)) heed(now, *report);
   } else if (notice.kind == kRefused) {
     next_take_up_ = notice.may_pass() ? now + kBetweenTakeUps : kNever;
     unheeded_.reset();
-    refuse_all({outcome_of(notice), notice.text});
+    enter(now, State::kShut, Answer{outcome_of(notice), notice.text});
   } else if (notice.kind == kClosed) {
-    // What displaced this session may be the same viewing's, at another gateway.
-    const bool may_go_on =
-        !notice.close_reason ||
-        (notice.close_reason == box::CloseReason::kDisplaced && !notice.is_replaced);
-    if (may_go_on) makes_way_at_ = now + kTimeToSave;
-    refuse_all(last_word_.emplace(Answer{.outcome = outcome_of(notice.close_reason),
-                                         .text = notice.text,
-                                         .next_session_decides = may_go_on}));
+    follow_close(now, notice);
+  } else if (!is_admitted()) {
+    return;  // the box said this before it was closed
   } else if (notice.kind == kPlaying) {
     steering_->started_at(notice.frame);
   } else if (notice.kind == kGap) {
@@ -148,6 +189,27 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
   advance(now);
 }
 
+void Viewing::follow_close(Time now, const settop::Notice& notice) {
+  const std::optional<box::CloseReason> reason = notice.close_reason;
+  if (state_ == State::kResting &&
+      (reason == box::CloseReason::kSuspended || reason == box::CloseReason::kEnd)) {
+    if (unheeded_) take_up(now, *unheeded_);
+    return;
+  }
+  const bool may_be_its_own = reason == box::CloseReason::kDisplaced && !notice.is_replaced;
+  if (may_be_its_own && tracker_) {
+    tracker_->lost_sight();
+    cursors_ = {};
+  }
+  enter(now,
+        may_be_its_own ? State::kDisplaced
+        : reason       ? State::kStopped
+                       : State::kFailed,
+        Answer{.outcome = outcome_of(reason),
+               .text = notice.text,
+               .next_session_decides = may_be_its_own || !reason});
+}
+
 void Viewing::presented(Time now, FrameIndex frame) {
   if (!is_admitted()) return;
   steering_->presented(frame);
@@ -155,20 +217,27 @@ void Viewing::presented(Time now, FrameIndex frame) {
 }
 
 void Viewing::arrived(Time now, TitleId title, BlockIndex block, Cache::Ref package) {
-  if (session_.stage() == PlayerSession::Stage::kOpening) borrowed_[block] = package;
+  if (state_ == State::kOpening) borrowed_[block] = package;
   if (!is_admitted() || !title_.shares_edition_with(title)) return;
   if (!package) {
     session_.quit();
-    return refuse_all(
-        last_word_.emplace(Answer{Outcome::kNotFound, "this title is not real video"}));
+    return enter(now, State::kStopped, Answer{Outcome::kNotFound, "this title is not real video"});
   }
   steering_->arrived(title, block, std::move(package));
   progress_at_ = now;
   advance(now);
 }
 
+// A viewing that has just come to rest waits for its box to close.
+bool Viewing::may_open() const {
+  return (state_ == State::kShut || state_ == State::kResting) &&
+         session_.stage() == PlayerSession::Stage::kShut;
+}
+
 // Only the first URL is the viewer's own choice. A player comes back to the others by itself.
 void Viewing::open(Time now, const Request& request) {
+  enter(now, State::kOpening);
+  if (tracker_) return session_.go_on(frame_named_by(request));
   session_.open(now, frame_named_by(request),
                 request.in_folder ? box::Opening::kReconnect : box::Opening::kChosen);
 }
@@ -191,12 +260,14 @@ std::optional<FrameIndex> Viewing::frame_named_by(const Request& request) const 
 }
 
 void Viewing::admit(Time now, FrameIndex frame) {
-  ensure(!tracker_, "an HLS viewing is admitted once");
+  enter(now, State::kServing);
   unruined_at_ = now;
+  delivered_ = 0;
+  cursors_.forget_playlists();
   segments_.emplace(title_.timeline);
   listing_.emplace(title_, kbps_, folder_, session_);
   steering_.emplace(title_, frame, deck_, cache_);
-  tracker_.emplace(now, title_.timeline, frame, session_);
+  if (!tracker_) tracker_.emplace(now, title_.timeline, frame, session_);
   for (const auto& [block, package] : std::exchange(borrowed_, {})) {
     if (package == cache_.find(title_.id, block)) {
       steering_->arrived(title_.id, block, package);
@@ -204,24 +275,14 @@ void Viewing::admit(Time now, FrameIndex frame) {
   }
 }
 
-void Viewing::refuse_all(const Answer& answer) {
-  steering_.reset();
-  borrowed_.clear();
-  waiting_.splice(waiting_.end(), parked_);
-  for (const Waiting& waiting : std::exchange(waiting_, {})) reply_to(waiting.request, answer);
-}
-
 void Viewing::advance(Time now) {
   waiting_.splice(waiting_.end(), parked_);
   if (!waiting_.empty()) busy_at_ = now;
   if (is_admitted()) steering_->jump_no_further_than(session_.furthest_jump(now));
-  const auto is_given_up = [](const Waiting& waiting) { return waiting.request.reply.expired(); };
-  if (std::erase_if(waiting_, is_given_up) > 0 && waiting_.empty()) {
-    parting_ = Parting::kGaveUpARequest;
-  }
+  std::erase_if(waiting_, [](const Waiting& waiting) { return waiting.request.reply.expired(); });
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     Waiting& waiting = *next;
-    if (session_.stage() == PlayerSession::Stage::kShut) open(now, waiting.request);
+    if (may_open()) open(now, waiting.request);
     if (is_admitted() && listing_->awaits_the_end(now, waiting.request.resource)) {
       parked_.splice(parked_.end(), waiting_, next++);
       continue;

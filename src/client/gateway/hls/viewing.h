@@ -12,15 +12,31 @@ namespace kvod::gateway::hls {
 
 // Answers one HLS or DASH player's requests for one film. The player gets nothing until its box is
 // admitted, and no film far ahead of that box's clock, even from the cache. It has no thread,
-// socket or clock.
+// socket or clock, and knows of the player only what its requests and reports say.
 class Viewing {
  public:
+  enum class State : std::uint8_t {
+    kShut,     // it has no session, and another gateway may have one
+    kOpening,  // its box is not yet admitted
+    kServing,
+    kResting,  // its player is quiet, so it has given up its session, but remembers the player
+    // In the rest, every request is refused with the last word.
+    kDisplaced,  // perhaps by its own session at another gateway; it is soon shut
+    kFailed,     // by a fault of the gateway's; it is soon gone
+    kRuined,     // until a server has a whole copy of the film
+    kStopped,    // by the cluster, for good
+    kGone,       // it is to be forgotten, and a later request begins afresh
+  };
+
   Viewing(double kbps, PlayerSession& session, Deck& deck, Cache& cache);
 
   // From the player. Each request is answered once: within half a minute, unless it is admitted.
   void ask(Time now, Request request);
   void hear(Time now, const PageReport& report);  // with nothing in it, a heartbeat
 
+  State state() const { return state_; }
+  // Whether its requests belong here, whichever gateway they come to.
+  bool is_held() const { return state_ != State::kShut && state_ != State::kGone; }
   TitleId edition() const { return title_.edition_id(); }
 
   // From the catalog, so that an opening at a given time needs no store.
@@ -35,8 +51,8 @@ class Viewing {
   void presented(Time now, FrameIndex frame);
   void arrived(Time now, TitleId title, BlockIndex block, Cache::Ref package);
 
-  // To be called every second. False once the player has gone.
-  bool tick(Time now, bool is_connected);
+  void tick(Time now);               // every second
+  void forget_if_resting(Time now);  // its screen has begun another viewing
 
  private:
   struct Waiting {
@@ -46,22 +62,19 @@ class Viewing {
     bool is_seek = false;
     std::size_t places_searched = 0;  // for the format of a track
   };
-  // What the player's last act says of whether it will ask again.
-  enum class Parting : std::uint8_t {
-    kNone,
-    kGaveUpARequest,  // which a paused player does not do
-    kSaidGoodbye,
-    kFilmIsRuined,
-  };
 
+  // The only change of state. Whoever waits is given the refusal, if there is one.
+  void enter(Time now, State state, std::optional<Answer> refusal = {});
+  State state_after_silence(Time now) const;
+  void follow_close(Time now, const settop::Notice& notice);
+  bool may_open() const;
   void take_up(Time now, const PageReport& report);
   void heed(Time now, const PageReport& report);
   void advance(Time now);
   void open(Time now, const Request& request);
   std::optional<FrameIndex> frame_named_by(const Request& request) const;
   void admit(Time now, FrameIndex frame);
-  void refuse_all(const Answer& answer);
-  bool is_admitted() const { return steering_.has_value(); }
+  bool is_admitted() const { return state_ == State::kServing; }
 
   std::optional<Answer> try_to_answer(Time now, Waiting& waiting);
   std::optional<Answer> header(Time now, Waiting& waiting);
@@ -83,14 +96,17 @@ class Viewing {
   Deck& deck_;
   Cache& cache_;
 
-  std::optional<Answer> last_word_;  // once the viewing is over
+  State state_ = State::kShut;
+  Time entered_at_;
+  std::optional<Answer> last_word_;  // from kDisplaced on
+
   Title title_;
   std::vector<Title> variants_;  // empty unless it has renditions
   std::string folder_;
   std::optional<Segments> segments_;
   std::optional<Listing> listing_;
-  std::optional<Steering> steering_;
-  std::optional<Tracker> tracker_;
+  std::optional<Steering> steering_;           // of the present session
+  std::optional<Tracker> tracker_;             // which outlasts it
   std::map<BlockIndex, Cache::Ref> borrowed_;  // by the box, before its admission
   std::list<Waiting> waiting_;
   std::list<Waiting> parked_;  // until a planned end is moved or recorded; they steer nothing
@@ -105,10 +121,8 @@ class Viewing {
   std::uint8_t picture_counter_ = 0;  // of the last package that the player was given
   bool awaits_clock_ = false;         // nothing else holds back some request
 
-  Parting parting_ = Parting::kNone;
-  Time busy_at_;
+  Time busy_at_;  // the last request, key or report of a picture that moves
   Time unruined_at_;
-  Time makes_way_at_ = kNever;  // for a new session, once this one has been closed
   std::optional<Time> heartbeat_at_;
   std::optional<Seconds> reported_;     // the last place that the page named
   std::optional<PageReport> unheeded_;  // until the admission

@@ -20,7 +20,6 @@ TEST_F(HlsViewing, APlayerWithNoReportsIsSavedOnlyAtWhatNoLongerFitsInItsBuffer)
   stored = 1000;
   get({});
   EXPECT_EQ(fetch(100, 140), Outcome::kOk);  // it may have been paused all along
-  connected = false;
   run(8s);
   EXPECT_EQ(place, 100);
   player = "libmpv";
@@ -45,7 +44,6 @@ TEST_F(HlsViewing, APlayerThatHangsUpOrReportsItsBufferIsSavedWhereItWas) {
   player = "Lavf/59.27.100";
   get({});
   EXPECT_EQ(fetch(0, 100), Outcome::kOk);
-  connected = false;
   run(8s);
   EXPECT_EQ(place, 94);
   EXPECT_EQ(named.evidence, Evidence::kFetched);
@@ -89,10 +87,10 @@ TEST_F(HlsViewing, APlayerHasFinishedOnceItHasStayedForAsLongAsWhatItHeld) {
   get({});
   report(560, 585, 560, 0);
   report(585, 600, 560);
-  run(15s);
+  beats(15s);
   EXPECT_FALSE(named.finished);
   EXPECT_NEAR(place, 574, 2);
-  run(15s);
+  beats(15s);
   EXPECT_TRUE(named.finished);
   EXPECT_EQ(named.evidence, Evidence::kFetched);
 
@@ -106,16 +104,27 @@ TEST_F(HlsViewing, APlayerThatLeavesWithTheEndInItsBufferHasNotFinished) {
   get({});
   report(560, 585, 560, 0);
   report(585, 600, 560);
-  connected = false;
   run(1min);
   EXPECT_FALSE(named.finished);
+  get({Resource::Kind::kPlaylist});
+  run(5s);
+  EXPECT_FALSE(named.finished);
+}
+
+TEST_F(HlsViewing, APlayerThatHeldOnlySecondsAtItsLastRequestHasFinished) {
+  stored = 5800;
+  get({});
+  report(580, 600, 580);
+  run(1min);
+  EXPECT_TRUE(named.finished);
+  EXPECT_EQ(named.evidence, Evidence::kFetched);
 }
 
 TEST_F(HlsViewing, APlayerThatFetchedTheEndInAPauseHasNotFinished) {
   stored = 5800;
   get({});
   report(580, 600, 580, 0);
-  run(1min);
+  beats(1min);
   EXPECT_FALSE(named.finished);
   EXPECT_EQ(place, 580);
 }
@@ -127,7 +136,6 @@ TEST_F(HlsViewing, AShortPauseDoesNotKeepAPlayerWithNoReportsFromFinishing) {
   run(8s);
   EXPECT_EQ(fetch(580, 600), Outcome::kOk);
   run(3s);
-  connected = false;
   run(1s);
   EXPECT_TRUE(named.finished);
 }
@@ -140,7 +148,6 @@ TEST_F(HlsViewing, APlayerThatHeldLittleInItsPauseHasFinishedIfItEndsWithTheFilm
   run(20s);
   EXPECT_EQ(fetch(580, 600), Outcome::kOk);
   run(3s);
-  connected = false;
   run(1s);
   EXPECT_TRUE(named.finished);
   session.suspend();
@@ -174,7 +181,6 @@ TEST_F(HlsViewing, APlayerWithSeveralRequestsOpenIsNotSavedPastItsPicture) {
 TEST_F(HlsViewing, ExpectedToFailAPlayerWithNoReportsThatPlaysIsSavedWithinSecondsOfItsPicture) {
   get({});
   EXPECT_EQ(fetch(0, 60), Outcome::kOk);
-  connected = false;
   run(8s);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(place, 50), "place");
 }
@@ -282,7 +288,7 @@ TEST_F(HlsViewing, AReportThatWaitedForAFrozenGatewayIsNoLaterAct) {
 TEST_F(HlsViewing, LeavingAfterALongPauseIsNoLaterAct) {
   get({});
   EXPECT_EQ(fetch(0, 20), Outcome::kOk);
-  run(2min);
+  beats(2min);
   viewing.hear(now, {.place = 9, .leaves = true});
   EXPECT_EQ(place, 9);
   EXPECT_EQ(closed, box::CloseReason::kQuit);
@@ -395,9 +401,9 @@ TEST_F(HlsViewing, AGoodbyeThatFindsNoSessionStillEndsTheViewing) {
 
 TEST_F(HlsViewing, APictureThatMovesKeepsItsSessionHoweverMuchThePlayerHolds) {
   get({});
-  run(5min);
+  beats(5min);
   for (int picture = 0; picture < 400; ++picture, run(1s)) says(picture);
-  EXPECT_TRUE(stays);
+  EXPECT_FALSE(closed);
 }
 
 TEST_F(HlsViewing, APlayerThatTakesOnlyKeyFramesIsOnRecord) {
@@ -418,7 +424,61 @@ TEST_F(HlsViewing, ADisplacedSessionMakesWayThoughItsPlayerKeepsAsking) {
   for (int second = 0; second < 2; ++second, run(1s)) {
     EXPECT_TRUE(get({Resource::Kind::kSegment, 0, 0}).value().next_session_decides);
   }
-  EXPECT_FALSE(stays);
+  EXPECT_FALSE(viewing.is_held());
+  EXPECT_EQ(fetch(0, 1), Outcome::kOk);
+}
+
+// Another gateway, which this one cannot reach, gets every other request.
+TEST_F(HlsViewing, APlayerThatTakesTurnsWithAnotherGatewayStillCountsAsPlaying) {
+  player = "Lavf/59.27.100";
+  for (SegmentIndex segment = 40; segment < 56; segment += 4, run(2s)) {
+    EXPECT_EQ(fetch(segment, segment + 1), Outcome::kOk);
+    box_says({.kind = Kind::kClosed, .close_reason = box::CloseReason::kDisplaced});
+  }
+  EXPECT_GT(proofs_of_play, 0);
+  EXPECT_FALSE(attended) << "the segments that it left out are no seeks";
+}
+
+TEST_F(HlsViewing, WhatWasWatchedAtAnotherGatewayIsNotCountedHere) {
+  get({});
+  report(0, 20, 0);
+  box_says({.kind = Kind::kClosed, .close_reason = box::CloseReason::kDisplaced});
+  const Seconds picture = place;
+  run(8s);
+  report(28, 29, picture + 8);
+  EXPECT_EQ(figures.value().frames_watched, 0);
+}
+
+TEST_F(HlsViewing, ASilentPlayerGivesUpItsSessionAndIsRememberedForAWhile) {
+  get({});
+  report(0, 20, 0);
+  run(11s);
+  EXPECT_EQ(closed, box::CloseReason::kSuspended);
+  EXPECT_TRUE(viewing.is_held());
+  run(5min);
+  report(100, 102, 100);
+  EXPECT_TRUE(attended) << "its first request was a seek";
+  EXPECT_EQ(watched, 20) << "each session counts only its own film";
+  run(11min);
+  EXPECT_EQ(viewing.state(), State::kGone);
+}
+
+TEST_F(HlsViewing, AReportThatWakesAViewingHasNoFilmSentAgain) {
+  get({});
+  EXPECT_EQ(fetch(0, 60), Outcome::kOk);
+  run(1min);
+  for (int picture = 10; picture < 15; ++picture, run(1s)) says(picture);
+  EXPECT_EQ(place, 14);
+  EXPECT_TRUE(paused);
+}
+
+TEST_F(HlsViewing, AGoodbyeThatCrossesTheCloseOfASilentSessionIsHeard) {
+  get({});
+  EXPECT_EQ(fetch(0, 20), Outcome::kOk);
+  while (!std::exchange(closed, std::nullopt)) run(500ms);
+  viewing.hear(now, {.place = 9, .leaves = true});
+  run(1s);
+  EXPECT_EQ(closed, box::CloseReason::kQuit);
 }
 
 TEST_F(HlsViewing, APlayerWithCmcdThatStartsLongAfterItsManifestIsAttended) {
@@ -429,6 +489,23 @@ TEST_F(HlsViewing, APlayerWithCmcdThatStartsLongAfterItsManifestIsAttended) {
   EXPECT_TRUE(attended);
 }
 
+TEST_F(HlsViewing, APlayerThatComesBackAndSaysThatItSeeksIsAttended) {
+  stored = 300;
+  seeking = true;
+  report(100, 120, 100);
+  EXPECT_TRUE(attended);
+}
+
+TEST_F(HlsViewing, APlayerThatStartsAfterItsSessionHasEndedIsAttended) {
+  get({});
+  run(1min);
+  ASSERT_EQ(closed, box::CloseReason::kSuspended);
+  report(0, 20, 0);
+  EXPECT_GT(place, 5);
+  EXPECT_TRUE(attended);
+}
+
+// Version 1 of CMCD has no word for a seek.
 TEST_F(HlsViewing, ExpectedToFailAPlayerWithCmcdThatComesBackWithASeekIsAttended) {
   stored = 300;
   report(100, 120, 100);

@@ -110,10 +110,10 @@ TEST_F(HlsViewing, AFilmThatNoServerCanMendEndsTheViewingWithAReason) {
   EXPECT_EQ(closed, box::CloseReason::kSuspended);
   EXPECT_THAT(get({Resource::Kind::kSegment, 0, 11}).value().text, HasSubstr("whole copy"));
   run(1s);
-  EXPECT_TRUE(stays);
+  EXPECT_EQ(viewing.state(), State::kRuined);
   viewing.hear_of_copies(now, false);
   run(1s);
-  EXPECT_FALSE(stays)
+  EXPECT_EQ(viewing.state(), State::kGone)
       << "once the film is mended, a player that has kept trying gets a new session";
 }
 
@@ -235,7 +235,7 @@ TEST_F(HlsViewing, ARequestThatWasAbandonedDoesNotSteer) {
   EXPECT_EQ(fetch(300, 310), Outcome::kOk);
   EXPECT_EQ(jumps, 1);
   run(1min);
-  EXPECT_TRUE(stays);
+  EXPECT_TRUE(viewing.is_held());
 }
 
 TEST_F(HlsViewing, APlayerThatComesBackInAPauseTakesNoScreen) {
@@ -307,16 +307,15 @@ TEST_F(HlsViewing, ASeekDoesNotWaitBehindRequestsThatWereLeftOpen) {
   EXPECT_TRUE(get({Resource::Kind::kSegment, 0, 300}));
 }
 
-TEST_F(HlsViewing, HeartbeatsKeepAPausedViewingThoughNoConnectionStays) {
+TEST_F(HlsViewing, HeartbeatsKeepAPausedViewingsSession) {
   get({});
-  connected = false;
   for (int beat = 0; beat < 20; ++beat) {
     viewing.hear(now, {});
     run(4s);
-    ASSERT_TRUE(stays);
+    ASSERT_FALSE(closed);
   }
   run(8s);
-  EXPECT_FALSE(stays);
+  EXPECT_EQ(closed, box::CloseReason::kSuspended);
 }
 
 TEST_F(HlsViewing, ASlateComesWhenTheBoxGivesUpThoughTheFilmAfterItWasHeldUp) {

@@ -85,7 +85,8 @@ void Session::play(Range range, int scale) {
   const bool same_course = session_.is_open() && !range.from && scale == scale_;
   if (same_course && !paused_) return confirm(shown_);
 
-  wanted_ = Wanted{.scale = scale, .afresh = !same_course, .names_a_time = range.from.has_value()};
+  wanted_ = Wanted{.scale = scale, .afresh = !same_course};
+  if (is_first) wanted_->opens_at = range.from;
   // The store has 0 for a film that has ended.
   if (!is_first && !session_.is_open() && scale < 0) wanted_->frame = key_frame_before(shown_);
   // Players expect the key frame before, and skip to the exact time themselves.
@@ -196,14 +197,14 @@ void Session::encode_lead_in(const box::FrameRun& run) {
     std::vector<Bytes> pictures;
     try {
       pictures = playout::encode_lead_in(timeline, *run.block, run.first);
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       spdlog::warn("resuming at a key frame: {}", error.what());
     }
     boost::asio::post(strand, [weak, frame = run.first, pictures = std::move(pictures)]() mutable {
       const auto self = weak.lock();
       if (self && self->wanted_ && self->wanted_->stage == Wanted::LeadIn::kEncoding &&
           self->wanted_->frame == frame) {
-        self->take_lead_in(std::move(pictures));
+        self->tuner_.attempt([&] { self->take_lead_in(std::move(pictures)); });
       }
     });
   });
@@ -230,7 +231,10 @@ void Session::restart_film(FrameIndex frame) {
   kept_.clear();
   flowing_ = true;
   shown_ = frame;
-  resumed_at_ = wanted_->names_a_time ? 0 : frame;
+  // Such a time is of a longer film, which had this one's name.
+  const bool overshoots =
+      wanted_->opens_at > order_.title.timeline.length() + PlayerSession::kLastMoments;
+  started_at_ = overshoots ? std::nullopt : std::optional(frame);
 }
 
 Seconds Session::rtp_clock() const { return playout_ ? playout_->clock() + rtp_ahead_ : 0; }
@@ -311,11 +315,10 @@ void Session::reach_end() {
       timeline.length() - timeline.time_of(scale_ > 1 ? shown_ : receipts_.reached().value_or(0));
   const bool ends_in_a_gap =
       scale_ == 1 && timeline.length() - timeline.time_of(shown_) > PlayerSession::kLastMoments;
-  // A resume at the very end is over before any receipt can come. A time that a player names there
-  // may be of a longer film, which had this one's name.
+  // A start at the very end is over before any receipt can come.
   const bool had_nothing_left =
-      timeline.length() - timeline.time_of(resumed_at_) <= PlayerSession::kLastMoments;
-  if ((missed <= kLatestReceipt || had_nothing_left) && !ends_in_a_gap) {
+      timeline.length() - timeline.time_of(started_at_.value_or(0)) <= PlayerSession::kLastMoments;
+  if (started_at_ && (missed <= kLatestReceipt || had_nothing_left) && !ends_in_a_gap) {
     name_place(timeline.extent.last(), true, io::Loop::now());
   }
   services_.passes.note_end(order_.key, session_.grant());

@@ -66,7 +66,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
     std::optional<FrameIndex> frame;
     int scale = 1;
     bool afresh = true;  // the player expects a break, and not the rest of what it paused
-    bool names_a_time = false;
+    std::optional<Seconds> opens_at;  // the time that a first PLAY names
     // A saved place lies inside a block, so the pictures up to the next key frame are encoded anew.
     enum class LeadIn : std::uint8_t { kNone, kAwaitsBlock, kEncoding } stage = LeadIn::kNone;
     std::vector<Bytes> lead_in;
@@ -127,7 +127,7 @@ class Session final : public settop::Screen, public std::enable_shared_from_this
   bool paused_ = false;
   std::optional<Time> held_since_;  // for a player that has fallen behind
   int scale_ = 1;
-  FrameIndex resumed_at_ = 0;  // 0 after a PLAY that names a time
+  std::optional<FrameIndex> started_at_;  // none after a PLAY that overshot
   FrameIndex shown_ = 0;
 };
 

@@ -12,6 +12,7 @@
 #include "client/gateway/hls/cmaf.h"
 #include "client/gateway/hls/refusals.h"
 #include "client/gateway/hls/sessions.h"
+#include "client/gateway/peers.h"
 #include "client/gateway/web/catalog.h"
 #include "client/settop/remote.h"
 #include "protocol/auth/grant.h"
@@ -31,6 +32,23 @@ std::string take_last(std::string& path) {
   std::string last = path.substr(slash + 1);
   path.resize(slash == std::string::npos ? 0 : slash);
   return last;
+}
+
+bool is_news_file(const std::string& file) {
+  return file == "place" || file == "leave" || file == hls::kSteeringName;
+}
+
+// The gateway's own page reads the master playlist again from the folder, so that it knows which
+// viewing its video element has.
+bool is_in_folder(const Url& url, const std::string& file) {
+  if (is_news_file(file) || url.query.contains("again")) return true;
+  const auto resource = hls::Resource::parse(file);
+  return resource && !resource->begins_viewing();
+}
+
+// The pass, and the place at which the viewing resumed.
+std::pair<std::string, std::string> take_folder(std::string& path) {
+  return absl::StrSplit(take_last(path), hls::kFolderMark);
 }
 
 hls::Cmcd cmcd_of(const Url& url, const Request& request) {
@@ -87,6 +105,8 @@ HttpStatus status_of(Outcome outcome) {
       return HttpStatus::not_found;
     case Outcome::kDisplaced:
       return HttpStatus::conflict;
+    case Outcome::kElsewhere:
+      return HttpStatus::misdirected_request;
     default:
       return HttpStatus::service_unavailable;
   }
@@ -148,6 +168,9 @@ asio::awaitable<hls::Answer> await_answer(const hls::Sessions::Order& order,
   for (Duration waited{}; waited < kLongestHandOver; waited += kAskAgainAfter) {
     nap.expires_after(kAskAgainAfter);
     co_await nap.async_wait(asio::use_awaitable);
+    if (services.peers.size() > 0 && !services.hls.holds(order.pass)) {
+      co_return hls::Answer{Outcome::kElsewhere, first.text};
+    }
     hls::Answer next = co_await ask_once(order, request, channel, services);
     if (next.outcome != first.outcome) co_return next;
     if (!next.next_session_decides) break;
@@ -167,16 +190,13 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
                                     const Services& services) {
   hls::Sessions::Order order{.title = url.path.substr(url.path.find('/', 1) + 1)};
   const std::string file = take_last(order.title);
-  const bool is_news = file == "place" || file == "leave" || file == hls::kSteeringName;
+  const bool is_news = is_news_file(file);
   const auto resource = is_news ? hls::Resource{} : hls::Resource::parse(file);
   if (!resource) co_return Response::say(HttpStatus::not_found, "no such playlist or segment");
-  // The gateway's own page reads the master playlist again from the folder, so that it knows which
-  // viewing its video element has.
-  const bool in_folder = is_news || !resource->begins_viewing() || url.query.contains("again");
+  const bool in_folder = is_in_folder(url, file);
   std::optional<FrameIndex> resumed_at;
   if (in_folder) {
-    const auto [folder, resume] = std::pair<std::string, std::string>(
-        absl::StrSplit(take_last(order.title), hls::kFolderMark));
+    const auto [folder, resume] = take_folder(order.title);
     if (FrameIndex frame = 0; absl::SimpleAtoi(resume, &frame)) resumed_at = frame;
     const auto pass = Pass::parse(folder, services.keys.get());
     if (!pass) {
@@ -281,6 +301,18 @@ asio::awaitable<Response> serve_licence(const Url& url, const Request& request, 
     if (licence.contains("keys")) co_return Response::of(licence);
   }
   co_return refusal;
+}
+
+std::optional<Pass> viewing_named_by(const Url& url, const Services& services) {
+  const auth::Keys keys = services.keys.get();
+  if (url.path != hls::kLicencePath) {
+    std::string path = url.path;
+    if (!is_in_folder(url, take_last(path))) return std::nullopt;
+    return Pass::parse(take_folder(path).first, keys);
+  }
+  if (auto pass = Pass::parse(url.parameter("pass"), keys)) return pass;
+  const auto token = auth::Token::parse(url.parameter("token"));
+  return token && token->is_genuine(keys) ? std::optional(Pass{*token}) : std::nullopt;
 }
 
 bool is_for_apps(const Url& url) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/gateway/pass.h"
 #include "client/gateway/services.h"
 #include "client/gateway/url.h"
 #include "client/gateway/web/response.h"
@@ -8,6 +9,10 @@ namespace kvod::gateway::web {
 
 // Whether one of the next two answers it.
 bool is_for_apps(const Url& url);
+
+// The viewing that such a URL goes on with, if its pass is genuine. For a licence that is asked for
+// by a token, the pass has no grant.
+std::optional<Pass> viewing_named_by(const Url& url, const Services& services);
 
 // Answers /hls/TITLE/index.m3u8?token=TOKEN, and the /hls/TITLE/PASS/FILE that it leads to. So too
 // for cmaf.m3u8, and for /dash/TITLE/manifest.mpd.

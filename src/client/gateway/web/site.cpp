@@ -11,12 +11,14 @@
 
 #include "base/core/error.h"
 #include "client/gateway/hls/exchange.h"
+#include "client/gateway/peers.h"
 #include "client/gateway/url.h"
 #include "client/gateway/web/catalog.h"
 #include "client/gateway/web/console.h"
 #include "client/gateway/web/hls_route.h"
 #include "client/gateway/web/metrics.h"
 #include "client/gateway/web/player.h"
+#include "client/gateway/web/relay.h"
 #include "operate/daemon/trouble_log.h"
 
 namespace kvod::gateway::web {
@@ -127,8 +129,7 @@ asio::awaitable<Response> route(const std::optional<Url>& url, const Request& re
   }
 
   if (is_hls) {
-    Response response =
-        co_await (is_licence ? serve_licence : serve_hls)(*url, request, channel, services);
+    Response response = co_await serve_app(*url, request, channel, services);
     response.for_any_site = true;
     co_return response;
   }
@@ -174,6 +175,7 @@ asio::awaitable<std::optional<Request>> read_request(Channel& channel,
 
 asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& services) {
   channel->close_after(kTimeToAsk);
+  if (co_await services.peers.accept(*channel)) co_return co_await serve_peer(*channel, services);
   if (services.tls != nullptr) co_await channel->offer_tls(*services.tls);
   boost::beast::flat_buffer input;
   for (bool keep_alive = true; keep_alive;) {

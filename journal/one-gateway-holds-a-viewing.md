@@ -1,0 +1,73 @@
+# One gateway holds a viewing, and a connection says nothing
+
+**Found by:** A model, as a tester, behind nginx and behind a small balancer that takes two gateways in turn.
+
+| How it showed | Cause |
+|---|---|
+| Two screens played where one is allowed | Each request opened a session at its gateway, which displaced the other's. A session that comes back by itself counts only once it is seen to play, and none lived that long |
+| 48 s of film made 19 records, with 91 s watched | Each session had a record, and both gateways counted the same seconds |
+| A viewer who left at 22 s of 50 was saved as finished, and the session stayed for ten minutes | An open connection was taken for the viewer. It was the proxy's |
+
+Three rules cure them.
+
+## 1. Requests go to the gateway that holds the viewing
+
+| Option | Verdict |
+|---|---|
+| Ask for sticky routing | Nothing enforces it, and an address changes when a phone leaves its Wi-Fi |
+| Let every gateway serve its share of the requests | By reading: a seek is a request that follows no other, so with four gateways every request is one. Each needs a box, so the cluster sends the film once for each gateway, and a node has one session for a screen |
+| Keep the viewing's state in the store | A write for each segment, on the playing path |
+| Redirect to the holder | Behind a balancer, a player cannot address a gateway |
+| Name the first gateway in the pass, and relay to it | A viewing would move back when that gateway restarts, and a player that is sticky elsewhere would be relayed for ever |
+| **Ask the peers who holds it, and relay** | Chosen. It needs no stored state and no new field, and costs nothing with one gateway |
+
+A gateway that lacks a request's viewing asks all its peers at once, and remembers the answer for a minute. If none has it, it takes the viewing up.
+A holder that fails its `/health` gives the viewing up to a peer that passes.
+While a relayed request waits, the holder is asked again every second: an admitted player may wait through any outage, so no deadline on the request itself could tell a frozen holder from a patient one.
+
+Sound and pictures are asked for together, so after a failure two gateways search at the same moment. Each first notes a bid, and one that hears of another's bid backs off at random. Noting before asking means that at least one hears of the other.
+
+The relay is HTTP in TLS from the cluster key, on the web port. A pass is a credential, so it may not cross a network in the clear. One byte ahead of the handshake marks a peer, which is simpler than choosing a certificate by its server name, and works on a gateway that has no certificate.
+
+**If the gateways cannot reach each other,** they take turns as before, and each logs it. A displaced viewing now keeps what it knew of its player, so film beyond its buffer still proves play, and what it watched elsewhere is not counted here. `watched_s` then errs low.
+
+**Cost.** A relayed segment is sent twice and encrypted once. That was not measured at scale; a balancer that keeps a player at one gateway avoids it. A silent peer adds 1.5 s to the taking up of a viewing.
+
+## 2. Only requests and reports say that a player is there
+
+A paused player and one that has left both ask for nothing. The connection used to choose between a session of ten minutes and one of ten seconds.
+
+| For every silent player | Why not |
+|---|---|
+| Keep the session for ten minutes | Each viewer who leaves keeps a seat and room, and the record comes late |
+| End the viewing after ten seconds | Each pause or advert would make a player that came back by itself: unattended, and with no seek seen |
+| **End the session after ten seconds, and remember the player for ten minutes** | Chosen |
+
+So a start after an advert counts for the household, which was an open bug for players that keep no connection.
+The viewing now has one named state, and `Viewing::enter` alone changes it. That replaced `Parting`, a deadline and two tests of whether a member was set.
+
+**Cost.** A box runs up to 10 s ahead of a player that has stopped asking, and a new session sends that film again, so `sent_s` grows by up to that for each such pause.
+A player with CMCD, no script and no heartbeat that holds over 12 s when it takes the last segment is no longer saved as finished. It stays at its last report, which is the safer mistake.
+An earlier check, `hls-finished-film-stays-unfinished`, has such a player, whose open connection is all that differs from the viewer who left at 22 s. With a heartbeat every 4 s, as hls.js sends, it finishes.
+
+## 3. A viewing has one record
+
+A gateway's failure, or a pause, still begins a new session. Its reports now go under the key of the session that opened the viewing, which its grant names, and the record adds its sessions up.
+
+| Option | Why not |
+|---|---|
+| Give the new session the old one's number and figures | A gateway that has died tells nobody its figures, and reading them would put the store before a start |
+| Add records up as they are printed | A viewing spans hours of keys, and `--since` would cut it in two |
+| **Keep each session's figures in the one record** | Chosen. They merge in any order, as before. Past 16 sessions the oldest are summed, and a later report of those is dropped |
+
+A viewing's age needed no change: the grant's `opened` orders the seats.
+
+## A broken invariant
+
+The gateway's workers logged any exception and went on. A viewing's own faults already end only that viewing, now also while it has no box and while RTSP encodes a lead-in.
+What is left is state that all players share, so a `logic_error` there ends the process, and its players go on at a peer.
+
+## Tests
+
+`tests/test_balancer.py` has hls.js, FFmpeg and Shaka Player behind the manual's nginx. `Bill.*`, `Viewing.HasOneRecord*`, and the cases of `HlsViewing` about silence and another gateway run in virtual time.
+Two of `test_balancer.py`'s cases failed with the relay alone, before the records were joined.
