@@ -32,3 +32,5 @@ The tests are `ACutter.ThatHearsTheFeedLongBeforeItsTwinGoesOnWhereThatLeftOff` 
 **Cost.** One optional field in the cursor, which 4.0.0 ignores.
 
 **Tests.** `ACutter.ThatRestartsFromItsSpoolAnywhereRecordsTheSamePictures`, `ACutter.ThatWasAwayAsTheClockWentBackRecordsNoOldPictureAgain` and `AFeed.WhoseClockGoesBackALittleKeepsTheSoundOfBothSidesInABacklog` failed before. On real processes both cases now have all 1,000 pictures.
+
+**The sound, later.** `PictureTimer` now notes a timestamp that comes over 0.1 s before the time that the pace gave, and the pictures from there on take the sound from after the jump. The test has lost its mark. If a jump falls between two timestamps, nothing says at which picture, so those up to the next one keep the old clock.

@@ -25,3 +25,5 @@
 Another tester (a model) called an order off, lost the store, and restarted the recorders in the programme's hours with no member up. They spooled it, and after the restore that spool outweighed the call-off, in two runs of two. A recorder with no date now listens only to an order that it would take up with one. `Duty.ARecorderWithNoDateDoesNotListen*` failed first, and the tester's script then passed.
 
 **A rarer form is open.** A third tester (a model) had one recorder switched off during the call-off, so that its notes lacked it. The programme was recorded in two runs of two, where the program before the cure kept it called off. A restore cannot tell whether a call-off came before the start, so it lets a spool outweigh it. We kept the cure, since a lost feed is worse than an unwanted recording. It has no test.
+
+**That was cured later.** Two flags said how an order was called off, and the mark that outlasts the store kept only one. They are now one state, and a call-off before the start has a mark of its own, which nothing that was heard outweighs. An order that a recorder puts back is checked against the marks too. A mark of 5.0.0 still counts as one from after the start. The test is `OrdersToRecord.StayCalledOffThough*`.

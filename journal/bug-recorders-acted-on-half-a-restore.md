@@ -15,3 +15,5 @@
 **Left,** by reading. `restore --from-nodes` lets recorders put their orders back just before it writes the catalog, so a `--keep` that is due could be lost in that moment.
 
 **Test.** `OrdersToRecord.AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalledOff`, which failed before.
+
+**That was cured later.** `restore --from-nodes` now gives the recorders their sign after the catalog. It still marks the store first, with another value, so that a restore which was interrupted is known. The test is `OrdersToRecord.ArePutBackByRecordersOnlyOnce*`.

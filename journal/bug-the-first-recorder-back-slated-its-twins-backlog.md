@@ -27,3 +27,5 @@ Any recorder that lacks some of a block, and was not listening then, waits until
 If the store is away as well as the servers, no backlog is noted: spares wait two minutes, and a twin only for a bid that the servers remember. `Duty.ExpectedToFail*` has both limits of the spares.
 
 **Tests.** `test_the_recorder_that_is_back_first_writes_no_slates_over_its_twins_backlog` failed before, both ways. `Duty.ABacklogThatHasBeenNotedIsAwaitedWhileThatLosesNothing` has the limits.
+
+**Since replaced** by [mends](a-gap-is-mended.md), which cure what was left.

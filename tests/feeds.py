@@ -1,12 +1,15 @@
 """A live feed of numbered pictures, with a beep at the start of every second."""
 
+import collections
 import contextlib
 import ipaddress
 import socket
 import re
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -55,6 +58,40 @@ def on_air(film: Path, url: str, wraps_after_s: float,
             yield sender
         finally:
             sender.kill()
+
+
+@contextlib.contextmanager
+def two_paths(short: str, long: str, longer_by_s: float, dropout_s: tuple[float, float]
+              ) -> Iterator[str]:
+    """Gives a URL whose feed goes on to two addresses. The dropout is on the way to the first."""
+    def address(text: str) -> tuple[str, int]:
+        host, port = text.split(":")
+        return host, int(port)
+
+    def relay() -> None:
+        began = None
+        delayed: collections.deque[tuple[float, bytes]] = collections.deque()
+        while delayed or not done.is_set():
+            with contextlib.suppress(TimeoutError):
+                datagram, now = fork.recv(2048), time.monotonic()
+                began = began or now
+                if not dropout_s[0] < now - began < dropout_s[1]:
+                    fork.sendto(datagram, address(short))
+                delayed.append((now + longer_by_s, datagram))
+            while delayed and delayed[0][0] < time.monotonic():
+                fork.sendto(delayed.popleft()[1], address(long))
+
+    done = threading.Event()
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as fork, ThreadPoolExecutor(1) as pool:
+        fork.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        fork.bind(("127.0.0.1", 0))
+        fork.settimeout(0.01)
+        relaying = pool.submit(relay)
+        try:
+            yield f"udp://127.0.0.1:{fork.getsockname()[1]}"
+        finally:
+            done.set()
+        relaying.result()
 
 
 def order(cluster: Cluster, url: str, *flags: object, name: str = TITLE) -> None:

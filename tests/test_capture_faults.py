@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from feeds import (CLOSED_GROUPS, figures, frames_stored, free_group, listed, make_feed, on_air,
-                   order)
+                   order, two_paths)
 from harness import wait_until
 from machines import MEMBERS, Machines
 from viewing import FPS, TITLE, Watcher, decode_numbers
@@ -249,6 +249,57 @@ def test_the_recorder_that_is_back_first_writes_no_slates_over_its_twins_backlog
         time.sleep(8)  # in which it would have written some
         cluster.switch_on("recorder:1")
         assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
+
+
+def test_a_dropout_on_the_shorter_of_two_paths_costs_no_picture(cluster, tmp_path):
+    seconds = 12
+    film = make_feed(tmp_path, seconds + 1, CLOSED_GROUPS)
+    addresses = [cluster.nodes[node]["address"].split(":")[0] + ":5004" for node in RECORDERS]
+    cluster.kvod("capture", *(f"udp://{address}" for address in addresses), "--name", TITLE)
+    wait_until(lambda: all(TITLE in figures(cluster, number, "blocks") for number in (0, 1)))
+    with two_paths(*addresses, longer_by_s=4, dropout_s=(7, 9)) as url:
+        send(film, url)
+    cluster.kvod("capture", "stop", TITLE)
+    assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
+
+
+@pytest.mark.parametrize("disk", ["back", "gone"])
+def test_a_title_with_a_gap_waits_for_each_recorders_disk_and_says_what_it_lacks(
+        cluster, tmp_path, disk):
+    seconds = 12
+    film, url = make_feed(tmp_path, seconds + 1, CLOSED_GROUPS), f"udp://{free_group(cluster)}"
+    order(cluster, url, "--keep", 7)
+    with on_air(film, url, 100) as sender:
+        wait_until(lambda: listed(cluster))
+        # With the store away too, nobody else can know of the backlog.
+        cluster.switch_off("server:1", "server:2", "recorder:0", *MEMBERS[1:])
+        sender.wait()
+    wait_until(lambda: "no picture" in json.dumps(cluster.status("recorder:1")))
+    cluster.switch_off("recorder:1")
+    cluster.switch_on(*MEMBERS[1:], "server:1", "server:2", "recorder:0")
+    cluster.await_members()
+    cluster.kvod("capture", "stop", TITLE)
+    await_trouble(cluster, "the disk of recorder:1 may have some")
+    wait_until(lambda: listed(cluster)["missing_s"] == orders(cluster)[TITLE]["missing_s"] > 1)
+    assert orders(cluster)[TITLE]["state"] == "finishing"
+
+    if disk == "back":
+        cluster.switch_on("recorder:1")
+    else:
+        cluster.kvod("capture", "disks-gone", TITLE)
+    found = pictures_of_the_film(cluster, count=None)
+    missing_s = listed(cluster)["missing_s"]
+    assert orders(cluster)[TITLE]["missing_s"] == missing_s
+    if disk == "back":
+        assert found[:seconds * FPS] == list(range(seconds * FPS))
+        assert round(missing_s * FPS) in range(len(found) - (seconds + 1) * FPS,
+                                               len(found) - seconds * FPS + 1)
+    else:
+        viewer = Watcher(cluster, 10, tmp_path / "seen.ts", "--start", 0)
+        viewer.press("pause", "paused")
+        viewer.quit()
+        wait_until(lambda: cluster.kvod("records").stdout)
+        assert json.loads(cluster.kvod("records").stdout)["missing_s"] == pytest.approx(missing_s)
 
 
 def test_stop_keeps_a_programme_that_only_replaced_recorders_have(tmp_path, film):

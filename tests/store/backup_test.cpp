@@ -295,9 +295,7 @@ TEST_F(Backup, TitlesAreListedRetiredAndPurged) {
   EXPECT_THAT(titles({"list"}), SizeIs(0));
 }
 
-// Recorders act on an order at once. They would record one that was called off, and would take an
-// edition that is not back yet for erased, and then forget its `--keep`.
-TEST(OrdersToRecord, AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalledOff) {
+capture::Order order_for_the_news() {
   capture::Order order;
   order.set_id(7);
   order.set_name("News");
@@ -305,12 +303,58 @@ TEST(OrdersToRecord, AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalled
   order.add_feeds();
   order.set_from_ms(1'800'000'000'000);
   order.set_until_ms(order.from_ms() + 60'000);
+  return order;
+}
+
+TEST(OrdersToRecord, StayCalledOffThoughARecorderThatMissedThatHasHeardTheProgramme) {
+  capture::Order order = order_for_the_news();
+  RealStore store(1);
+  capture::Orders orders(store.start_all().config());
+  orders.add(order);
+  orders.amend(order.id(), [](capture::Order& own) { own.set_call_off(capture::Order::FINAL); });
+  orders.erase(order.id());  // as in a new store, to which the nodes have given only the mark
+  order.mutable_feeds(0)->set_held_since_ms(order.from_ms());
+  orders.add(order);
+  EXPECT_EQ(orders.find(order.id()).value().call_off(), capture::Order::FINAL);
+}
+
+TEST(OrdersToRecord, KeepACallOffOfTheFifthReleaseFinal) {
+  capture::Order order = order_for_the_news();
+  order.set_call_off(capture::Order::UNLESS_HEARD);  // its `called_off`
+  order.set_was_void(true);
+  RealStore store(1);
+  capture::Orders orders(store.start_all().config());
+  orders.add(order);
+  EXPECT_EQ(orders.find(order.id()).value().call_off(), capture::Order::FINAL);
+}
+
+TEST(OrdersToRecord, ArePutBackByRecordersOnlyOnceARestoreFromTheNodesHasWrittenTheCatalog) {
+  RealStore fresh(1);
+  Client client(fresh.start_all().config(), kPatience);
+  const Title title = make_title(1, "A film");
+  make_offer(client, "server:0", {{keys::film(title.id), encode(Film::of(title))}});
+  restore_from_nodes(fresh.config(), {"server:0"});
+  capture::Orders orders(fresh.config());
+  EXPECT_TRUE(orders.were_restored());
+
+  std::string sign;  // as it was when the film came
+  client.scan(keys::kRebuilt, client.read(keys::film(title.id)).value().revision,
+              [&](const Entry& entry) { sign = entry.value; });
+  client.commit({put(keys::kRebuilt, sign)});
+  EXPECT_FALSE(orders.were_restored());
+}
+
+// Recorders act on an order at once. They would record one that was called off, and would take an
+// edition that is not back yet for erased, and then forget its `--keep`.
+TEST(OrdersToRecord, AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalledOff) {
+  const capture::Order order = order_for_the_news();
   RealStore lost(1);
   capture::Orders orders(lost.start_all().config());
   orders.add(order);
   Catalog(lost.config(), kPatience).publish(make_title(1, "A film"));
   back_up(lost.config(), lost.scratch("backup"));
-  orders.amend(order.id(), [](capture::Order& stored) { stored.set_called_off(true); });
+  orders.amend(order.id(),
+               [](capture::Order& stored) { stored.set_call_off(capture::Order::FINAL); });
 
   RealStore fresh(1);
   Client client(fresh.start_all().config(), kPatience);
@@ -319,7 +363,8 @@ TEST(OrdersToRecord, AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalled
     client.commit({put(mark.key, mark.value)});
   });
   EXPECT_THAT(kvod(fresh, {"restore", lost.scratch("backup")}), HasSubstr("News"));
-  EXPECT_TRUE(capture::Orders(fresh.config()).find(order.id()).value().called_off());
+  EXPECT_EQ(capture::Orders(fresh.config()).find(order.id()).value().call_off(),
+            capture::Order::FINAL);
   const std::string key = capture::Orders::key_of(order.id());
   const std::int64_t before = client.read(key).value().revision - 1;
   const auto count_before = [&](std::string_view prefix) {

@@ -1,5 +1,6 @@
 #include "film/capture/attendance.h"
 
+#include "film/capture/accounts.h"
 #include "film/capture/feed/clock.h"
 
 namespace kvod::capture {
@@ -17,7 +18,7 @@ std::set<std::uint32_t> Attendance::find_absent(Orders& stored, std::span<const 
   std::set<std::uint32_t> named;
   for (const Order& order : orders) {
     if (order.has_finished_ms()) continue;
-    for (const Order::Feed& feed : order.feeds()) named.insert(feed.recorder());
+    named.merge(holders_of(order));
   }
   std::erase_if(named, [&](std::uint32_t recorder) {
     return recorder == site_.recorder || stored.is_claimed(claim_of(recorder));

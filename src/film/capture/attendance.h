@@ -16,7 +16,7 @@ class Attendance {
   // Keeps the reference.
   explicit Attendance(const Site& site) : site_(site) {}
 
-  // Signs this recorder in, and returns those that the orders name and that have been away for
+  // Signs this recorder in, and returns the orders' holders that have been away for
   // longer than a restart takes. Blocks, and throws Error.
   std::set<std::uint32_t> find_absent(Orders& stored, std::span<const Order> orders);
   // After the store has been away, the others need time to sign in again.

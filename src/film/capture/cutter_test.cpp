@@ -1,7 +1,5 @@
 // The faults of a feed, through the reader and the cutter.
 
-#include <gtest/gtest-spi.h>
-
 #include "film/capture/test_feed.h"
 #include "film/media/ts/packet.h"
 
@@ -117,7 +115,7 @@ TEST_P(AFeed, WhoseClockGoesBackALittleKeepsTheSoundOfBothSidesInABacklog) {
   }
 }
 
-TEST_P(AFeed, ExpectedToFailWithFewTimestampsKeepsItsSoundWhenItsClockGoesBackALittle) {
+TEST_P(AFeed, WithFewTimestampsKeepsItsSoundWhenItsClockGoesBackALittle) {
   Feed feed = make_feed(GetParam(), [](int number) {
     return to_ticks(7200 + kCadence.time_of(number) - (number >= 120 ? 0.4 : 0));
   });
@@ -125,7 +123,7 @@ TEST_P(AFeed, ExpectedToFailWithFewTimestampsKeepsItsSoundWhenItsClockGoesBackAL
   const Recording recording = record({feed}, kLength + 1, 0, 2 * kLength);
   EXPECT_LT(worst_of_sound(recording, 5, 115), kInaudible);
   EXPECT_LT(worst_of_sound(recording, 140, kPictures - 5), kInaudible);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_of_sound(recording, 125, 140), kInaudible), "kInaudible");
+  EXPECT_LT(worst_of_sound(recording, 125, 140), kInaudible);
 }
 
 TEST_P(AFeed, ThatIsHeldUpAndThenComesInABurstLosesNoFrame) {

@@ -84,7 +84,7 @@ void refuse_a_taken_port(const Order& order, std::span<const Order> others) {
 // Those that are not called off, under their titles' present names. An order keeps the name that it
 // was given, and `titles rename` changes only the catalog.
 std::vector<Order> as_they_stand(std::vector<Order> orders, const store::StoreConfig& store) {
-  std::erase_if(orders, std::mem_fn(&Order::called_off));
+  std::erase_if(orders, is_called_off);
   store::Catalog catalog(store);
   for (Order& order : orders) {
     if (!order.has_format()) continue;
@@ -170,14 +170,15 @@ Order Desk::extend(const std::string& name, Seconds by) {
 
 std::optional<Order> Desk::stop(const std::string& name) {
   const std::optional<Order> stopped = amend(find(name), [&](Order& stored) {
-    stored.set_called_off(!stored.has_format() && stage_of(stored, now_) != Stage::kHeld);
-    // Once it should have begun, a recorder may yet say that it holds some, and then needs the end.
-    stored.set_is_void(stored.called_off() && ms_of(now_) < stored.from_ms());
-    if (stored.is_void()) return;
+    if (!stored.has_format() && stage_of(stored, now_) != Stage::kHeld) {
+      if (ms_of(now_) < stored.from_ms()) return stored.set_call_off(Order::FINAL);
+      // A recorder may yet say that it holds some, and then needs the end.
+      stored.set_call_off(std::max(stored.call_off(), Order::UNLESS_HEARD));
+    }
     stored.set_until_ms(std::min(stored.until_ms(), ms_of(after(now_, kNoticeOfAStop))));
     stored.set_stopped(true);
   });
-  return stopped && stopped->called_off() ? std::nullopt : stopped;
+  return stopped && is_called_off(*stopped) ? std::nullopt : stopped;
 }
 
 Order Desk::give_up_disks(const std::string& name) {

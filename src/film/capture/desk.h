@@ -36,7 +36,7 @@ class Desk {
   // Ends a recording, and keeps what it has. An order that has nothing is erased, and then the
   // result is empty.
   std::optional<Order> stop(const std::string& name);
-  // Lets a recording go on, and become a film, without the logs that are away now.
+  // Lets a recording go on, and become a film, without the disks that are away now.
   Order give_up_disks(const std::string& name);
 
  private:

@@ -1,7 +1,6 @@
 #include "film/capture/desk.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/core/random.h"
 #include "film/capture/feed/rtp.h"
@@ -123,12 +122,6 @@ TEST(Turn, AWholeBlockGoesBeforeAFlawedOneAndBothInTime) {
   constexpr Seconds kStalls = Timeline::kTimeToStore + Timeline::kLiveLead;
   EXPECT_LT(Turn{.own = Heard::kPart}.comes_at(Turn::kPatience) + kEncoding, kStalls);
   EXPECT_LT(standby.comes_at(Turn::kPatienceForSound) + kEncoding, kStalls);
-}
-
-TEST(Turn, ExpectedToFailAWriterWithADropoutGoesAfterATwinWhosePathIsMuchLonger) {
-  constexpr Seconds kLongerBy = 4;
-  const Seconds slate_at = Turn{true, Heard::kAll, Heard::kNothing}.comes_at(Turn::kPatience);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(slate_at, Turn{}.comes_at(kLongerBy)), "slate_at");
 }
 
 TEST(Turn, AWriterThatHearsNothingGoesAfterAStandbyThatHearsAnythingAndInTime) {

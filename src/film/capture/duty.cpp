@@ -1,5 +1,6 @@
 #include "film/capture/duty.h"
 
+#include "film/capture/accounts.h"
 #include "film/capture/cut/format.h"
 #include "film/recording/proposal.h"
 
@@ -10,11 +11,6 @@ constexpr Seconds kListenEarly = 10;  // so that the decoder has had a key frame
 constexpr Seconds kListenLate = 5;    // for the last block's pictures and sound
 // Until its end is a fact, an order may have been extended without this recorder's knowledge.
 constexpr Seconds kListenInDoubt = 120;
-constexpr Seconds kSameStart = 0.5;
-constexpr Seconds kTimeToNote = 3;  // for a recorder to read an order, or say what it holds of one
-constexpr Seconds kAwaitAnEarlierStart = 30;  // since the recorder that has it may be dead
-constexpr Seconds kTimeToReboot = 120;        // a backlog lasts so long at up to 34 Mbit/s
-constexpr Seconds kNoteReaches = 10;
 
 }  // namespace
 
@@ -24,9 +20,10 @@ bool names(const Order& order, std::uint32_t recorder) {
 
 bool needs_a_take(const Order& order, std::uint32_t recorder, Date now, bool has_heard) {
   if (order.has_finished_ms()) return false;
-  if (has_heard && !order.is_void()) return true;
+  const bool was_replaced = !names(order, recorder) && holders_of(order).contains(recorder);
+  if ((has_heard || was_replaced) && order.call_off() != Order::FINAL) return true;
   return names(order, recorder) &&
-         (order.has_format() || (!order.called_off() && needs_its_feed(order, now)));
+         (order.has_format() || (!is_called_off(order) && needs_its_feed(order, now)));
 }
 
 bool needs_its_feed(const Order& order, Date now) {
@@ -35,7 +32,8 @@ bool needs_its_feed(const Order& order, Date now) {
 }
 
 bool needs_a_vigil(const Order& order, std::uint32_t recorder, Date own_date) {
-  return needs_a_take(order, recorder, own_date, false) && needs_its_feed(order, own_date);
+  return names(order, recorder) && needs_a_take(order, recorder, own_date, false) &&
+         needs_its_feed(order, own_date);
 }
 
 std::vector<std::uint32_t> lacking_recorders(const Order& order,
@@ -79,50 +77,13 @@ bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
     if (own != feeds.end()) own->set_recorder(lacking);
     feed.set_recorder(recorder);
     feed.set_out_of_reach(false);
-    if (absent.contains(lacking)) holder_in(order, lacking).set_replaced_ms(ms_of(now));
+    if (now >= after(date_of_ms(order.from_ms()), -kListenEarly)) {
+      Order::Holder& former = holder_in(order, lacking);
+      former.set_replaced_ms(std::max(ms_of(now), former.replaced_ms() + 1));
+    }
     return count_the_deal();
   }
   return false;
-}
-
-bool note_backlog(Order& order, std::uint32_t recorder, std::optional<Date> until) {
-  if (!until) return false;
-  Order::Holder& own = holder_in(order, recorder);
-  if (own.backlog_until_ms() >= ms_of(after(*until, kNoteReaches / 2))) return false;
-  own.set_backlog_until_ms(ms_of(after(*until, kNoteReaches)));
-  return true;
-}
-
-std::set<std::uint32_t> holders_of(const Order& order, Date aired, Date now, Room room) {
-  if (ms_of(aired) < order.disks_gone_ms()) return {};
-  std::set<std::uint32_t> holders;
-  for (const Order::Holder& holder : order.holders()) {
-    const Date replaced = date_of_ms(holder.replaced_ms());
-    if ((ms_of(aired) < holder.backlog_until_ms() && room == Room::kAmple) ||
-        (aired < replaced && now < after(replaced, kTimeToReboot))) {
-      holders.insert(holder.recorder());
-    }
-  }
-  return holders;
-}
-
-// No two wait for each other: one that has been replaced waits for nobody, and of two that the
-// order names, only the one with the later start waits.
-std::set<std::uint32_t> holders_of_the_start(const Order& stored, std::uint32_t recorder,
-                                             Date listening_since, Date held_since, Date now,
-                                             Room room) {
-  if (!names(stored, recorder)) return {};
-  std::set<std::uint32_t> holders = holders_of(stored, date_of_ms(stored.from_ms()), now, room);
-  const Date present_since = std::min(listening_since, after(held_since, kTimeToNote));
-  for (const Order::Holder& holder : stored.holders()) {
-    const std::optional<Date> noted = noted_holding(stored, holder.recorder());
-    const bool was_there_first = names(stored, holder.recorder())
-                                     ? noted && *noted < after(held_since, -kListenEarly)
-                                     : holder.replaced_ms() <= ms_of(present_since);
-    if (!was_there_first) holders.erase(holder.recorder());
-  }
-  holders.erase(recorder);
-  return holders;
 }
 
 std::optional<Date> noted_holding(const Order& order, std::uint32_t recorder) {
@@ -132,23 +93,14 @@ std::optional<Date> noted_holding(const Order& order, std::uint32_t recorder) {
 }
 
 bool note_holding(Order& order, std::uint32_t recorder, std::optional<Date> since) {
-  const std::int64_t since_ms = since && !order.is_void() ? ms_of(*since) : 0;
+  const std::int64_t since_ms = since && order.call_off() != Order::FINAL ? ms_of(*since) : 0;
   auto& feeds = *order.mutable_feeds();
   const auto own = std::ranges::find(feeds, recorder, &Order::Feed::recorder);
   if (order.has_format() || own == feeds.end() || own->held_since_ms() == since_ms) return false;
   own->set_held_since_ms(since_ms);
   order.set_deals(order.deals() + 1);
-  if (since_ms != 0) order.clear_called_off();
+  if (since_ms != 0) order.clear_call_off();
   return true;
-}
-
-Seconds wait_before_settling(const Order& stored, Date listening_since, Date held_since) {
-  const auto holds_more = [&](const Order::Feed& feed) {
-    return feed.held_since_ms() != 0 &&
-           feed.held_since_ms() < ms_of(after(held_since, -kSameStart));
-  };
-  if (std::ranges::any_of(stored.feeds(), holds_more)) return kAwaitAnEarlierStart;
-  return listening_since > after(date_of_ms(stored.from_ms()), kTimeToNote) ? kTimeToNote : 0;
 }
 
 bool hand_over_vote(Order& stored, const Order& known, ServerId from, ServerId to,

@@ -11,7 +11,8 @@ namespace kvod::capture {
 bool names(const Order& order, std::uint32_t recorder);
 
 // Whether `recorder` is at work on it. `has_heard` is whether it may hold some of the feed that is
-// yet to be stored. That counts however late it is, and whoever has taken its place.
+// yet to be stored. That counts however late it is. One that has been replaced is at work until the
+// order says that it has nothing left.
 bool needs_a_take(const Order& order, std::uint32_t recorder, Date now, bool has_heard);
 bool needs_its_feed(const Order& order, Date now);
 // Whether `recorder` listens to it while it has only its own clock's date.
@@ -27,30 +28,12 @@ using Reach = std::function<bool(const FeedUrl&)>;
 bool deal_again(Order& order, std::uint32_t recorder, const Reach& can_hear,
                 const std::set<std::uint32_t>& absent, Date now);
 
-// Notes that `recorder` is behind the air, with a backlog that ends at that date. The note reaches
-// further, so that it is seldom renewed. Returns whether the order has changed.
-bool note_backlog(Order& order, std::uint32_t recorder, std::optional<Date> until);
-
-// In a recorder's memory, for the feed that piles up while it waits.
-enum class Room : std::uint8_t { kAmple, kShort };
-// The recorders that may have the only copy of what was on the air at that date. One that has noted
-// a backlog is worth a wait for as long as that loses nothing. One that has been replaced may have
-// been unable to note it, and is given the time to reboot.
-std::set<std::uint32_t> holders_of(const Order& order, Date aired, Date now, Room room);
-// Those of them that `recorder` leaves the format to, since they may have a much earlier start.
-std::set<std::uint32_t> holders_of_the_start(const Order& stored, std::uint32_t recorder,
-                                             Date listening_since, Date held_since, Date now,
-                                             Room room);
-
 // From when the order says that `recorder` holds a programme that has no format yet.
 std::optional<Date> noted_holding(const Order& order, std::uint32_t recorder);
 
 // Notes whether `recorder` holds some of a programme that has no format yet, so that nobody takes
 // its order for one that has recorded nothing. Returns whether the order has changed.
 bool note_holding(Order& order, std::uint32_t recorder, std::optional<Date> since);
-// The format fixes where the title begins. So a recorder that could settle it waits so long for
-// one that has, or may have, an earlier start.
-Seconds wait_before_settling(const Order& stored, Date listening_since, Date held_since);
 
 // Gives one server's vote to another in `stored`, unless its voters are no longer those of `known`.
 // `drawn` is random, so that no two sets of voters have one term, even across a restore.

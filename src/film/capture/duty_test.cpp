@@ -1,8 +1,8 @@
 #include "film/capture/duty.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "film/capture/accounts.h"
 #include "film/capture/cut/format.h"
 #include "film/capture/desk.h"
 #include "film/capture/feed/clock.h"
@@ -45,7 +45,7 @@ TEST(Duty, ARecorderWithNoDateDoesNotListenToAnOrderThatWasCalledOff) {
   EXPECT_TRUE(needs_a_vigil(order, 0, kNow));
   EXPECT_FALSE(needs_a_vigil(order, 2, kNow));
   EXPECT_FALSE(needs_a_vigil(order, 0, after(kNow, -3600)));
-  order.set_called_off(true);
+  order.set_call_off(Order::UNLESS_HEARD);
   EXPECT_FALSE(needs_a_vigil(order, 0, kNow));
 }
 
@@ -57,7 +57,7 @@ TEST(Duty, AWaitingOrderGoesToNoRecorderThatCannotHearIt) {
 TEST(Duty, WhatARecorderHoldsOutweighsACallOffUntilThatRecorderRestarts) {
   const Date later = after(kNow, 600);
   Order called_off = order_of_a_minute();
-  called_off.set_called_off(true);
+  called_off.set_call_off(Order::UNLESS_HEARD);
   EXPECT_FALSE(needs_a_take(called_off, 1, kNow, false));
   EXPECT_TRUE(needs_a_take(called_off, 1, later, true));
   Order order = called_off;
@@ -71,8 +71,7 @@ TEST(Duty, WhatARecorderHoldsOutweighsACallOffUntilThatRecorderRestarts) {
 TEST(Duty, NothingThatIsHeardOutweighsACallOffFromBeforeTheStart) {
   Order unaware = order_of_a_minute();
   Order stored = unaware;
-  stored.set_called_off(true);
-  stored.set_is_void(true);
+  stored.set_call_off(Order::FINAL);
   EXPECT_FALSE(note_holding(stored, 1, kNow));
   EXPECT_TRUE(note_holding(unaware, 1, kNow));
   merge(stored, unaware);
@@ -80,75 +79,107 @@ TEST(Duty, NothingThatIsHeardOutweighsACallOffFromBeforeTheStart) {
   EXPECT_FALSE(needs_a_take(unaware, 1, kNow, true));
 }
 
+Order recording_of_a_minute() {
+  Order order = order_of_a_minute();
+  Format& format = *order.mutable_format();
+  format.set_frames_per_block(12);
+  format.set_rate_num(24);
+  format.set_rate_den(1);
+  format.set_live_since_ms(ms_of(kNow));
+  return order;
+}
+
+void replace(Order& order, std::uint32_t absent, std::uint32_t spare, Date now) {
+  ASSERT_TRUE(deal_again(order, spare, [](const FeedUrl&) { return true; }, {absent}, now));
+}
+
 TEST(Duty, TheRecorderThatHoldsTheEarlierStartSettlesTheFormat) {
   Order order = order_of_a_minute();
   const Date restart = after(kNow, 15);
-  EXPECT_GT(wait_before_settling(order, restart, restart), 0);
-  note_holding(order, 0, kNow);
-  note_holding(order, 1, restart);
-  EXPECT_EQ(wait_before_settling(order, kNow, kNow), 0);
-  EXPECT_EQ(wait_before_settling(order, restart, restart), 30);
+  EXPECT_GT(start_of(order, 1, restart, restart).wait, 0);
+  note_account(order, 0, {.first_picture = kNow});
+  note_account(order, 1, {.first_picture = restart});
+  EXPECT_EQ(start_of(order, 0, kNow, kNow).wait, 0);
+  EXPECT_EQ(start_of(order, 1, restart, restart).wait, 30);
 }
 
-TEST(Duty, ASpareLeavesEarlierBlocksToTheRecorderThatItReplacesForTwoMinutes) {
+TEST(Duty, ATitleLeavesRoomForAnEarlierStartThatARecorderWhichIsAwayHasOrMayHave) {
   Order order = order_of_a_minute();
   const Date dealt = after(kNow, 30);
-  ASSERT_TRUE(deal_again(order, 2, [](const FeedUrl&) { return true; }, {0}, dealt));
-  EXPECT_TRUE(needs_a_take(order, 0, dealt, true));
-  EXPECT_FALSE(needs_a_take(order, 0, dealt, false));
-  EXPECT_THAT(holders_of(order, kNow, after(dealt, 119), Room::kShort), ElementsAre(0));
-  EXPECT_THAT(holders_of(order, kNow, after(dealt, 120), Room::kAmple), IsEmpty());
-  EXPECT_THAT(holders_of(order, dealt, dealt, Room::kAmple), IsEmpty());
-  EXPECT_THAT(holders_of_the_start(order, 2, dealt, dealt, dealt, Room::kAmple), ElementsAre(0));
-  EXPECT_THAT(holders_of_the_start(order, 1, kNow, dealt, dealt, Room::kAmple), IsEmpty());
-  order.set_disks_gone_ms(ms_of(dealt));
-  EXPECT_THAT(holders_of(order, kNow, dealt, Room::kAmple), IsEmpty());
+  replace(order, 0, 2, dealt);
+  note_holding(order, 2, dealt);
+  note_account(order, 1, {.first_picture = Date::max()});
+  EXPECT_EQ(start_of(order, 2, dealt, dealt).date, kNow);
+  EXPECT_EQ(start_of(order, 1, kNow, dealt).date, dealt) << "it heard that no feed came";
+  Order with_a_note = order;
+  note_account(with_a_note, 0, {.first_picture = after(kNow, 5)});
+  EXPECT_EQ(start_of(with_a_note, 2, dealt, dealt).date, after(kNow, 5));
+  note_account(order, 0, {.cleared_ms = ms_of(dealt)});
+  EXPECT_EQ(start_of(order, 2, dealt, dealt).wait, 0);
 }
 
-TEST(Duty, ABacklogThatHasBeenNotedIsAwaitedWhileThatLosesNothing) {
-  const Order backup = order_of_a_minute();
-  Order noted = backup;
-  const Date left = after(kNow, 30);
-  const Date next_day = after(kNow, 86'400);
-  EXPECT_FALSE(note_backlog(noted, 1, std::nullopt));
-  EXPECT_TRUE(note_backlog(noted, 1, after(left, -4)));
-  EXPECT_FALSE(note_backlog(noted, 1, left));
+// No date is given, since no wait lets a holder off.
+TEST(Duty, ABacklogIsAwaitedThoughTheStoreNeverHeardOfItUntilTheOperatorGivesItUp) {
+  const Order backup = recording_of_a_minute();
   Order order = backup;
-  ASSERT_TRUE(deal_again(order, 2, [](const FeedUrl&) { return true; }, {1}, after(left, 9)));
-  merge(noted, order);
+  replace(order, 0, 2, after(kNow, 30));
+  EXPECT_THAT(awaited_holders(order, {0}), IsEmpty()) << "nothing is missing";
+  for (const std::uint32_t recorder : {1, 2}) {
+    EXPECT_TRUE(note_account(order, recorder, {.passed = 120, .gaps_until = 60}));
+    EXPECT_FALSE(note_account(order, recorder, {.passed = 120, .gaps_until = 60}));
+  }
   merge(backup, order);
-  EXPECT_THAT(holders_of(order, left, next_day, Room::kAmple), ElementsAre(1));
-  EXPECT_THAT(holders_of(order, after(left, 10), next_day, Room::kAmple), IsEmpty());
-  order.set_disks_gone_ms(ms_of(next_day));
-  EXPECT_THAT(holders_of(order, left, next_day, Room::kAmple), IsEmpty());
+  EXPECT_THAT(awaited_holders(order, {0}), ElementsAre(0));
+  note_account(order, 0, {.passed = 59});
+  EXPECT_THAT(awaited_holders(order, {0}), ElementsAre(0));
+  order.set_disks_gone_ms(ms_of(after(kNow, 20)));
+  EXPECT_THAT(awaited_holders(order, {0}), ElementsAre(0)) << "that was said of earlier blocks";
+  order.set_disks_gone_ms(ms_of(after(kNow, 86'400)));
+  EXPECT_THAT(awaited_holders(order, {0}), IsEmpty());
+  EXPECT_THAT(awaited_holders(order, {}), ElementsAre(0)) << "it is back, and at work";
 }
 
-// Blocks are stored in order, so a longer wait would lose the feed that the spare is hearing.
-TEST(Duty, ExpectedToFailABacklogIsAwaitedByASpareWhoseMemoryIsFull) {
+TEST(Duty, ARecorderThatDiesAfterItHasGonePastTheLastGapIsNotAwaited) {
+  Order order = recording_of_a_minute();
+  note_account(order, 0, {.passed = 70, .gaps_until = 60});
+  note_account(order, 1, {.passed = 120, .gaps_until = 60});
+  EXPECT_THAT(awaited_holders(order, {0}), IsEmpty());
+}
+
+TEST(Duty, AReplacedRecorderIsAtWorkUntilItHasNothingLeftEachTimeThatItIsReplaced) {
+  Order order = recording_of_a_minute();
+  for (const Date dealt : {after(kNow, 10), after(kNow, 30)}) {
+    replace(order, 0, 2, dealt);
+    EXPECT_TRUE(needs_a_take(order, 0, dealt, false));
+    note_account(order, 0, {.cleared_ms = ms_of(dealt)});
+    EXPECT_FALSE(needs_a_take(order, 0, dealt, false));
+    EXPECT_THAT(holders_of(order), ElementsAre(1, 2));
+    replace(order, 2, 0, dealt);
+  }
+}
+
+TEST(Duty, OneThatWasReplacedLongBeforeTheStartHoldsNothing) {
   Order order = order_of_a_minute();
-  note_backlog(order, 1, kNow);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(holders_of(order, kNow, after(kNow, 600), Room::kShort), ElementsAre(1)), "{}");
+  replace(order, 0, 2, after(kNow, -3600));
+  EXPECT_THAT(holders_of(order), ElementsAre(1, 2));
 }
 
-TEST(Duty, ExpectedToFailABacklogThatTheStoreNeverHeardOfIsAwaitedForOverTwoMinutes) {
+TEST(Duty, AMissedOrderIsKeptUntilEachHolderHasSaidThatItHeardNothing) {
   Order order = order_of_a_minute();
-  ASSERT_TRUE(deal_again(order, 2, [](const FeedUrl&) { return true; }, {0}, after(kNow, 30)));
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(holders_of(order, kNow, after(kNow, 180), Room::kAmple), ElementsAre(0)), "{}");
+  note_account(order, 1, {.first_picture = date_of_ms(order.until_ms())});
+  EXPECT_THAT(awaited_holders(order, {0}), ElementsAre(0));
 }
 
-TEST(Duty, OfTwoThatHoldAProgrammeOnlyTheOneWithAMuchLaterStartWaits) {
+TEST(Duty, OfTwoThatHoldAProgrammeOnlyTheOneWithALaterStartWaits) {
   for (const Seconds later : {0, 5, 30}) {
     Order order = order_of_a_minute();
     const std::array since{kNow, after(kNow, later)};
     const Date now = after(kNow, 600);
     for (const std::uint32_t recorder : {0, 1}) {
-      note_holding(order, recorder, since.at(recorder));
-      note_backlog(order, recorder, now);
+      note_account(order, recorder, {.first_picture = since.at(recorder)});
     }
-    EXPECT_THAT(holders_of_the_start(order, 0, now, since[0], now, Room::kAmple), IsEmpty());
-    EXPECT_EQ(holders_of_the_start(order, 1, now, since[1], now, Room::kAmple).size(), later > 10);
+    EXPECT_EQ(start_of(order, 0, now, since[0]).wait, 0);
+    EXPECT_EQ(start_of(order, 1, now, since[1]).wait > 0, later > 0);
   }
 }
 

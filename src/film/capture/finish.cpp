@@ -9,6 +9,7 @@
 #include "film/capture/captions.h"
 #include "film/capture/cut/cutter.h"
 #include "film/capture/cut/format.h"
+#include "film/capture/splicer.h"
 #include "film/ingest/publish.h"
 #include "film/ingest/scratch_file.h"
 #include "film/ingest/write/wrapper.h"
@@ -16,6 +17,7 @@
 #include "film/media/frames.h"
 #include "film/media/seal.h"
 #include "film/recording/chunk.h"
+#include "film/recording/proposal.h"
 #include "film/recording/remote_log.h"
 #include "film/recording/seating.h"
 #include "film/replication/throttle.h"
@@ -26,6 +28,13 @@
 namespace kvod::capture {
 namespace {
 
+Error lacks_block(const Title& title, BlockIndex block) {
+  return Error(
+      "no server that answers has block {} of \"{}\"; if its disks are lost for good, see `kvod "
+      "capture disks-gone`",
+      block, title.name);
+}
+
 // A live edition's blocks in order, from whichever server has each. Each block was wrapped in
 // MPEG-TS by itself, so they are wrapped anew as one stream.
 class Replay {
@@ -35,11 +44,17 @@ class Replay {
     Bytes scan;
   };
 
-  // Without the order, no block is known to be lost.
-  Replay(const Title& title, std::optional<Order> order, const Directory& directory,
+  enum class Aim : std::uint8_t { kWhatThereIs, kTheFinishedTitle };
+
+  // Without the order, no block is known to be lost or mended.
+  Replay(const Title& title, std::optional<Order> order, Aim aim, const Directory& directory,
          const auth::Keys& keys)
       : title_(title),
         order_(std::move(order)),
+        aim_(aim),
+        splicer_(
+            title.timeline.blocks(),
+            [this](BlockIndex block) { return poll(recording::Request::LOOK, block).versions(); }),
         wrapper_(title.timeline, media::ts::audio_streams_of(title)) {
     constexpr Duration kPatience = std::chrono::seconds(5);
     for (const ServerId server : directory.rank_servers(title.id)) {
@@ -48,9 +63,10 @@ class Replay {
     }
   }
 
-  // A slate if it is surely lost, and empty if it may yet come, or come back. `is_stored` says that
-  // it was chosen, which otherwise only a later block proves.
-  std::optional<Block> next(bool is_stored) {
+  // A slate if it is surely lost, and empty if it may yet come, or come back.
+  std::optional<Block> next() {
+    // Until the end, only a later block proves that this one was chosen.
+    bool is_stored = aim_ == Aim::kTheFinishedTitle;
     recording::Request request;
     request.set_kind(recording::Request::FETCH);
     request.set_block(block_);
@@ -58,36 +74,104 @@ class Replay {
     for (std::size_t tries = 0; tries < sources_.size(); ++tries) {
       const auto& [server, log] = sources_.front();
       if (const std::optional<recording::Reply> reply = log->ask(title_.id, request)) {
-        Bytes play;
-        Bytes scan;
-        if (open(reply->chunk(), Track::kPlay, play) && open(reply->chunk(), Track::kScan, scan)) {
-          return wrap(play, std::move(scan));
+        if (reply->chunk().cursor().flawed()) {
+          if (std::optional<Block> fuller = take_the_fullest()) return fuller;
         }
+        if (std::optional<Block> block = take(reply->chunk())) return block;
         answers[raw(server)] = reply;
         is_stored |= reply->chosen_until() > block_ + 1;
       }
       std::ranges::rotate(sources_, sources_.begin() + 1);
     }
+    if (std::optional<Block> mended = take_the_fullest()) return mended;
     if (!order_ || !is_stored || answers.size() < sources_.size()) return std::nullopt;
-    const bool is_given_up = ms_of(air_date(title_.timeline, title_.timeline.first_frame(block_))) <
-                             order_->disks_gone_ms();
     recording::Roll roll;
     for (const std::uint32_t voter : order_->voters()) roll.push_back(answers[voter]);
     using enum recording::LostVotes;
-    if (!recording::is_surely_lost(block_, roll, is_given_up ? kGivenUp : kMayReturn)) {
+    if (!recording::is_surely_lost(block_, roll, is_given_up(block_) ? kGivenUp : kMayReturn)) {
       return std::nullopt;
     }
     Cutter no_feed;
     Cutter::Block slate =
         no_feed.cut(*order_, block_, no_feed.plan(*order_, block_, first_cursor(*order_)));
     ++lost_blocks_;
+    missing_frames_ += slate.cursor.missing();
     return wrap(slate.play, std::move(slate.scan));
   }
 
   std::uint32_t lost_blocks() const { return lost_blocks_; }
+  FrameIndex missing_frames() const { return missing_frames_; }
   const CaptionServices& captions() const { return captions_.services(); }
 
  private:
+  // The fullest that any voter has of one block. Their live chunks differ only after an old disk
+  // has voted.
+  struct Poll {
+    std::optional<recording::Chunk> live;
+    std::optional<recording::Chunk> mend;
+
+    recording::Versions versions() const {
+      const auto cursor = [](const auto& one) {
+        return one ? std::optional(one->cursor()) : std::nullopt;
+      };
+      return {cursor(live), cursor(mend)};
+    }
+  };
+
+  // A majority has each mend, so no title is finished on the word of fewer.
+  Poll poll(recording::Request::Kind kind, BlockIndex block) {
+    Poll found;
+    if (!order_) return found;
+    recording::Request request;
+    request.set_kind(kind);
+    request.set_block(block);
+    const auto keep = [](std::optional<recording::Chunk>& best, const recording::Chunk& chunk) {
+      if (!best || has_more(chunk.cursor(), best->cursor())) best = chunk;
+    };
+    std::size_t answers = 0;
+    for (const auto& [server, log] : sources_) {
+      if (std::ranges::count(order_->voters(), raw(server)) == 0 || silent_.contains(server)) {
+        continue;
+      }
+      const std::optional<recording::Reply> reply = log->ask(title_.id, request);
+      if (!reply) {
+        silent_.insert(server);
+        continue;
+      }
+      ++answers;
+      if (reply->verdict() == recording::Reply::CHOSEN) keep(found.live, reply->chunk());
+      if (reply->has_mend()) keep(found.mend, reply->mend());
+    }
+    if (aim_ == Aim::kTheFinishedTitle && !is_given_up(block) &&
+        answers < recording::majority_of(order_->voters().size())) {
+      throw lacks_block(title_, block);
+    }
+    return found;
+  }
+
+  bool is_given_up(BlockIndex block) const {
+    const Date aired = air_date(title_.timeline, title_.timeline.first_frame(block));
+    return order_ && ms_of(aired) < order_->disks_gone_ms();
+  }
+
+  std::optional<Block> take_the_fullest() {
+    const Poll found = poll(recording::Request::FETCH, block_);
+    const bool takes_the_mend = found.versions().is_mended() && splicer_.takes_the_mend(block_);
+    const std::optional<recording::Chunk>& fullest = takes_the_mend ? found.mend : found.live;
+    return fullest ? take(*fullest) : std::nullopt;
+  }
+
+  std::optional<Block> take(const recording::Chunk& chunk) {
+    Bytes play;
+    Bytes scan;
+    if (!open(chunk, Track::kPlay, play) || !open(chunk, Track::kScan, scan)) return std::nullopt;
+    // Up to 5.0.0, a cursor said only whether all were missing.
+    const Cursor& cursor = chunk.cursor();
+    missing_frames_ +=
+        cursor.blank() ? title_.timeline.frames_per_block : FrameIndex{cursor.missing()};
+    return wrap(play, std::move(scan));
+  }
+
   Block wrap(const Bytes& play, Bytes scan) {
     Block block{.scan = std::move(scan)};
     const std::vector<media::ts::Frame> frames = media::ts::unwrap_block(play);
@@ -106,19 +190,16 @@ class Replay {
 
   const Title& title_;
   std::optional<Order> order_;
+  Aim aim_;
+  Splicer splicer_;
+  std::set<ServerId> silent_;  // voters, which are asked for no more mends
   ingest::Wrapper wrapper_;
   std::vector<std::pair<ServerId, std::unique_ptr<recording::RemoteLog>>> sources_;
   ingest::CaptionReader captions_;
   std::uint32_t lost_blocks_ = 0;
+  FrameIndex missing_frames_ = 0;
   BlockIndex block_ = 0;
 };
-
-Error lacks_block(const Title& title, BlockIndex block) {
-  return Error(
-      "no server that answers has block {} of \"{}\"; if its disks are lost for good, see `kvod "
-      "capture disks-gone`",
-      block, title.name);
-}
 
 // Each try has an id and a key of its own, so that no nonce is ever used twice.
 Title make_asset(const Title& live, Replay& replay, const std::filesystem::path& asset,
@@ -130,12 +211,13 @@ Title make_asset(const Title& live, Replay& replay, const std::filesystem::path&
   media::AssetWriter writer(asset, whole.id, whole.key);
   for (BlockIndex number = 0; number < whole.timeline.blocks(); ++number) {
     if (stop.stop_requested()) throw replication::Stopped();
-    const std::optional<Replay::Block> block = replay.next(true);
+    const std::optional<Replay::Block> block = replay.next();
     if (!block) throw lacks_block(live, number);
     writer.add(media::Frames::pack(block->frames), block->scan);
   }
   writer.finish(whole.timeline);
   whole.captions = replay.captions();
+  whole.missing_frames = replay.missing_frames();
   return whole;
 }
 
@@ -186,7 +268,10 @@ bool list_live_edition(const Order& order, const Site& site) {
   store::Catalog catalog(site.cluster.store);
   Title title = title_of(order);
   const std::optional<Title> listed = catalog.find(title.id);
-  if (listed && listed->timeline == title.timeline) return true;
+  if (listed && listed->timeline == title.timeline &&
+      listed->missing_frames >= title.missing_frames) {
+    return true;
+  }
   // Nodes remember the title, so after a restore it may be all that knows of the latest end.
   if (listed && listed->timeline.extent.supersedes(title.timeline.extent)) {
     Order later = order;
@@ -199,7 +284,9 @@ bool list_live_edition(const Order& order, const Site& site) {
   if (listed) {
     catalog.amend(title.film_key(), [&](store::Film& film) {
       if (!film.editions.contains(title.id)) return;
-      Extent& extent = film.editions.at(title.id).timeline.extent;
+      store::Edition& edition = film.editions.at(title.id);
+      edition.missing_frames = std::max(edition.missing_frames, title.missing_frames);
+      Extent& extent = edition.timeline.extent;
       if (title.timeline.extent.supersedes(extent)) extent = title.timeline.extent;
     });
     return true;
@@ -235,7 +322,7 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
       throw Error("only {} servers are running and have room", directory.servers.size() - full);
     }
     const ingest::ScratchFile asset;
-    Replay replay(live, order, directory, site.cluster.keys);
+    Replay replay(live, order, Replay::Aim::kTheFinishedTitle, directory, site.cluster.keys);
     const Title whole = make_asset(live, replay, asset.path(), stop);
     if (replay.lost_blocks() > 0) {
       spdlog::warn("{} blocks of \"{}\" are lost, and become a gap", replay.lost_blocks(),
@@ -249,6 +336,7 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
       orders.amend(order.id(), [&](Order& stored) {
         stored.add_final_ids(raw(whole.id));
         stored.set_lost_blocks(replay.lost_blocks());
+        stored.set_missing_frames(whole.missing_frames);
       });
       catalog.introduce(whole.id, live.film_key(), replace);
     };
@@ -296,11 +384,11 @@ void export_recording(const Title& title, const ingest::Destination& cluster,
                       const std::function<std::ostream&()>& open) {
   const BlockIndex promised =
       title.timeline.blocks_stored(store::date_now() - std::chrono::seconds(2));
-  Replay replay(title, Orders(cluster.store).find(raw(title.id)),
+  Replay replay(title, Orders(cluster.store).find(raw(title.id)), Replay::Aim::kWhatThereIs,
                 store::Catalog(cluster.store).read_servers(), cluster.keys);
   std::ostream* out = nullptr;
   for (BlockIndex number = 0; number < title.timeline.blocks(); ++number) {
-    const std::optional<Replay::Block> block = replay.next(false);
+    const std::optional<Replay::Block> block = replay.next();
     if (!block && number < std::max(promised, 1)) throw lacks_block(title, number);
     if (!block) break;
     if (out == nullptr) out = &open();

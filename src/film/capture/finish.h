@@ -12,8 +12,9 @@ namespace kvod::capture {
 // Lists the live edition, or gives it the order's length. False if the operator has purged it.
 bool list_live_edition(const Order& order, const Site& site);
 
-// Makes an ordinary asset of all the chunks, and publishes that in the live edition's place. Those
-// who are watching finish the live one. It does nothing while the other recorder is at it.
+// Makes an ordinary asset of the chunks and their mends, and publishes that in the live edition's
+// place. Those who are watching finish the live one. It does nothing while the other recorder is at
+// it. Call it only once no holder is awaited.
 void finish(const Order& order, const Site& site, const std::stop_token& stop);
 
 // Ends an order whose live edition will not be listed again. If it has an ordinary edition, as one

@@ -15,6 +15,8 @@ Order decode(std::string_view value) {
   Order order;
   store::parse_into(order, value);
   if (std::isnan(order.keep_days())) order.clear_keep_days();  // 4.0.0 took `--keep nan`
+  if (order.was_void() && !order.has_format()) order.set_call_off(Order::FINAL);
+  order.clear_was_void();
   check(order);
   return order;
 }
@@ -35,12 +37,21 @@ bool is_held(const Order& order) {
 }
 
 bool waits(const Order& order) {
-  return !order.called_off() && !order.has_format() && !is_held(order);
+  return !is_called_off(order) && !order.has_format() && !is_held(order);
+}
+
+// What a recorder has heard cannot be had again, so that outweighs a call-off after the start.
+void call_off(Order& order, Order::CallOff how) {
+  how = std::max(how, order.call_off());
+  const bool is_outweighed = order.has_format() || (how != Order::FINAL && is_held(order));
+  order.set_call_off(is_outweighed ? Order::STANDS : how);
 }
 
 // Nodes keep the marks of purges on their disks, so this one outlasts the store. Orders have odd
 // ids, so it is no recording's, and erases nothing if a recorder turns out to hold the programme.
-TitleId mark_of_a_call_off(std::uint64_t order) { return TitleId{order ^ 1}; }
+TitleId mark_of(Order::CallOff how, std::uint64_t order) {
+  return TitleId{order ^ (how == Order::FINAL ? 3 : 1)};
+}
 
 }  // namespace
 
@@ -48,7 +59,7 @@ Stage stage_of(const Order& order, Date now) {
   const bool is_over = now >= date_of_ms(order.until_ms());
   if (order.has_finished_ms()) return Stage::kRecorded;
   if (order.has_format()) return is_over ? Stage::kFinishing : Stage::kRecording;
-  if (order.called_off()) return Stage::kCalledOff;
+  if (is_called_off(order)) return Stage::kCalledOff;
   if (is_held(order)) return Stage::kHeld;
   if (is_over) return Stage::kMissed;
   return now < date_of_ms(order.from_ms()) ? Stage::kWaiting : Stage::kNoFeed;
@@ -74,6 +85,17 @@ void check(const Order& order) {
   }
 }
 
+std::optional<Seconds> missing_of(const Order& order) {
+  if (!order.has_format()) return std::nullopt;
+  const Timeline timeline = timeline_of(order);
+  if (order.has_missing_frames()) {
+    return timeline.time_of(static_cast<FrameIndex>(order.missing_frames()));
+  }
+  // 5.0.0 counted only the blocks that were lost.
+  return timeline.time_of(static_cast<FrameIndex>(order.missing_so_far())) +
+         timeline.start_of(static_cast<BlockIndex>(order.lost_blocks()));
+}
+
 Order::Holder& holder_in(Order& order, std::uint32_t recorder) {
   auto& holders = *order.mutable_holders();
   const auto found = std::ranges::find(holders, recorder, &Order::Holder::recorder);
@@ -97,13 +119,17 @@ void merge(const Order& other, Order& order) {
   }
   for (const Order::Holder& theirs : other.holders()) {
     Order::Holder& own = holder_in(order, theirs.recorder());
-    own.set_backlog_until_ms(std::max(own.backlog_until_ms(), theirs.backlog_until_ms()));
+    own.set_none_before_ms(std::max(own.none_before_ms(), theirs.none_before_ms()));
+    own.set_accounted_until(std::max(own.accounted_until(), theirs.accounted_until()));
+    own.set_cleared_ms(std::max(own.cleared_ms(), theirs.cleared_ms()));
     own.set_replaced_ms(std::max(own.replaced_ms(), theirs.replaced_ms()));
   }
-  // What a recorder has heard cannot be had again, so that outweighs a later call-off.
-  order.set_is_void(order.is_void() || other.is_void());
-  order.set_called_off((order.called_off() || other.called_off()) && !order.has_format() &&
-                       (order.is_void() || !is_held(order)));
+  call_off(order, other.call_off());
+  order.set_gaps_until(std::max(order.gaps_until(), other.gaps_until()));
+  order.set_missing_so_far(std::max(order.missing_so_far(), other.missing_so_far()));
+  if (other.has_missing_frames() && !order.has_missing_frames()) {
+    order.set_missing_frames(other.missing_frames());
+  }
   order.set_disks_gone_ms(std::max(order.disks_gone_ms(), other.disks_gone_ms()));
   order.set_lost_blocks(std::max(order.lost_blocks(), other.lost_blocks()));
   const auto age = [](const Order& copy) {
@@ -143,8 +169,9 @@ std::vector<Order> Orders::read(const std::function<void(const std::string&)>& u
   return orders;
 }
 
-void Orders::add(const Order& order) {
+void Orders::add(Order order) {
   check(order);
+  apply_marks(order);
   const std::string key = key_of(order.id());
   client_->commit(
       {store::when({store::has_value(key, "")}, {store::put(key, store::versioned(order))})});
@@ -183,7 +210,8 @@ std::string Orders::name_of_store() { return store::name_of_store(*client_); }
 bool Orders::has(std::uint64_t id) { return client_->read(key_of(id)).has_value(); }
 
 bool Orders::were_restored() {
-  return client_->read(store::keys::kRestored) || client_->read(store::keys::kRebuilt);
+  const std::optional<store::Entry> rebuilt = client_->read(store::keys::kRebuilt);
+  return client_->read(store::keys::kRestored) || (rebuilt && rebuilt->value == "yes");
 }
 
 bool Orders::is_purged(std::uint64_t id) {
@@ -197,7 +225,7 @@ std::optional<Order> Orders::amend(std::uint64_t id, const std::function<void(Or
     change(order);
     check(order);
     std::vector puts(1, store::put(key, store::versioned(order)));
-    if (const TitleId mark = mark_of_a_call_off(id); order.called_off()) {
+    if (const TitleId mark = mark_of(order.call_off(), id); is_called_off(order)) {
       puts.push_back(store::put(store::keys::purged(mark), store::encode(mark)));
     }
     const store::Json write = store::when({store::has_value(key, stored->value)}, puts);
@@ -206,16 +234,21 @@ std::optional<Order> Orders::amend(std::uint64_t id, const std::function<void(Or
   return std::nullopt;
 }
 
+void Orders::apply_marks(Order& order) {
+  for (const Order::CallOff how : {Order::UNLESS_HEARD, Order::FINAL}) {
+    if (!order.has_format() && is_purged(raw(mark_of(how, order.id())))) call_off(order, how);
+  }
+}
+
 std::vector<Order> Orders::repeat_call_offs() {
   std::vector<Order> unbegun;
-  const auto call_off = [&](Order& order) {
-    if (waits(order)) order.set_called_off(true);
-  };
   // The recorders report an order that cannot be read.
-  for (const Order& order : read([](const std::string&) {})) {
-    if (!waits(order)) continue;
-    const bool is_marked = is_purged(raw(mark_of_a_call_off(order.id())));
-    unbegun.push_back(is_marked ? amend(order.id(), call_off).value_or(order) : order);
+  for (Order& order : read([](const std::string&) {})) {
+    if (is_called_off(order)) continue;
+    apply_marks(order);
+    const auto repeat = [&](Order& stored) { call_off(stored, order.call_off()); };
+    if (is_called_off(order)) unbegun.push_back(amend(order.id(), repeat).value_or(order));
+    if (waits(order)) unbegun.push_back(order);
   }
   return unbegun;
 }
@@ -227,8 +260,9 @@ std::optional<std::string> Orders::repeat_call_off(std::string& value) {
   } catch (const Error&) {
     return std::nullopt;  // the recorders report it
   }
-  if (!waits(order) || !is_purged(raw(mark_of_a_call_off(order.id())))) return std::nullopt;
-  order.set_called_off(true);
+  if (is_called_off(order)) return std::nullopt;
+  apply_marks(order);
+  if (!is_called_off(order)) return std::nullopt;
   value = store::versioned(order);
   return order.name();
 }

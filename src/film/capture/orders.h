@@ -31,6 +31,10 @@ std::string_view name_of(Stage stage);
 // Throws Error unless a recorder could follow it.
 void check(const Order& order);
 
+inline bool is_called_off(const Order& order) { return order.call_off() != Order::STANDS; }
+// Of the ordinary edition once there is one, and until then of the live one. Empty with no format.
+std::optional<Seconds> missing_of(const Order& order);
+
 // Its entry, which is added if it has none.
 Order::Holder& holder_in(Order& order, std::uint32_t recorder);
 
@@ -48,14 +52,15 @@ class Orders {
 
   // One that cannot be read is left out, and `unreadable` is told why.
   std::vector<Order> read(const std::function<void(const std::string&)>& unreadable);
-  void add(const Order& order);  // unless it is there
+  void add(Order order);  // unless it is there. A call-off that the nodes remember goes with it
   // Adds what `draft` makes of the orders that there are, none of which changes in between.
   Order add_beside(const std::function<Order(const std::vector<Order>&)>& draft);
   std::optional<Order> find(std::uint64_t id);
   bool is_claimed(std::string_view name);  // see store::Claim
   std::string name_of_store();             // which differs in one that is made anew
   bool has(std::uint64_t id);
-  bool were_restored();  // from a backup or from the nodes, since the store was last empty
+  // From a backup or from the nodes, since the store was last empty, and with all of the catalog.
+  bool were_restored();
   bool is_purged(std::uint64_t id);
   // The result, or nothing if the order has been erased. `change` must be harmless twice.
   std::optional<Order> amend(std::uint64_t id, const std::function<void(Order&)>& change);
@@ -68,6 +73,8 @@ class Orders {
   void erase(std::uint64_t id);
 
  private:
+  void apply_marks(Order& order);
+
   std::unique_ptr<store::Client> client_;
 };
 

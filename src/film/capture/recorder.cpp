@@ -78,11 +78,9 @@ std::map<std::uint64_t, Recorder::Job> Recorder::jobs_in(const Notes& notes) con
   return jobs;
 }
 
-// If others count on one that has been lost, it takes a take to tell them so.
 bool Recorder::may_have_a_spool(const Order& order) const {
   std::error_code unreadable;
-  return exists(spool_of(site_.folder, order.id()), unreadable) ||
-         std::ranges::count(order.holders(), site_.recorder, &Order::Holder::recorder) > 0;
+  return exists(spool_of(site_.folder, order.id()), unreadable);
 }
 
 // A disk may be an old copy, so it puts no order back into the store.
@@ -143,9 +141,12 @@ void Recorder::read(Orders& stored) {
       // What was held before a restart may be in the spool, and only a take can tell.
       const std::optional<Date> held = known && known->take ? known->take->figures().held_since
                                                             : noted_holding(copy, site_.recorder);
-      const std::optional<Date> backlog =
-          known && known->take ? known->take->figures().backlog_until : std::nullopt;
-      const bool has_noted = note_backlog(copy, site_.recorder, backlog);
+      Account account = known && known->take ? known->take->figures().account : Account();
+      if (known && !known->is_at_work() && names(copy, site_.recorder)) {
+        const bool is_missed = stage_of(copy, site_.date()) == Stage::kMissed;
+        account.first_picture = is_missed ? date_of_ms(copy.until_ms()) : Date::max();
+      }
+      const bool has_noted = note_account(copy, site_.recorder, account);
       return note_holding(copy, site_.recorder, held) ||
              deal_again(copy, site_.recorder, is_within_reach, absent, site_.date()) || has_noted;
     };
@@ -240,8 +241,11 @@ std::optional<Order> Recorder::reconcile(Orders& stored, const std::string& stor
     if (stored.were_restored()) stored.add(own);
     return own;
   }
-  // A purge erases the chunks, and servers that lack those take no more.
-  if (job->take && job->take->figures().is_late() && stored.is_purged(own.id())) {
+  // A purge erases the chunks, and servers that lack those take no more. It also ends a wait for
+  // another recorder's disk.
+  const bool is_stuck = job->take && (job->take->figures().is_late() ||
+                                      stage_of(*read, site_.date()) == Stage::kFinishing);
+  if (is_stuck && stored.is_purged(own.id())) {
     close_unlisted(own, site_);
     return stored.find(own.id());
   }
@@ -309,14 +313,24 @@ void Recorder::keep_vigils() {
 void Recorder::list(std::uint64_t id) {
   const std::optional<Job> job = find(id);
   if (!job || !job->take || job->take->figures().blocks == 0 || !job->order.has_format() ||
-      job->listed == timeline_of(job->order).extent) {
+      (job->listed == timeline_of(job->order).extent &&
+       job->listed_missing == job->order.missing_so_far())) {
     return;
   }
   const std::string failure = failure_of([&] { list_live_edition(job->order, site_); });
   change(id, [&](Job& own) {
     own.why_unlisted = failure;
-    if (failure.empty()) own.listed = timeline_of(job->order).extent;
+    if (!failure.empty()) return;
+    own.listed = timeline_of(job->order).extent;
+    own.listed_missing = job->order.missing_so_far();
   });
+}
+
+bool Recorder::awaits_a_holder(const Job& job) const {
+  Order order = job.order;
+  if (job.take) note_account(order, site_.recorder, job.take->figures().account);
+  const std::scoped_lock lock(mutex_);
+  return !awaited_holders(order, absent_).empty();
 }
 
 void Recorder::tend(std::uint64_t id, const std::stop_token& stop) {
@@ -330,6 +344,7 @@ void Recorder::tend(std::uint64_t id, const std::stop_token& stop) {
     return;
   }
   if (!is_whole && job->is_at_work()) return;
+  if ((is_whole || stage == Stage::kMissed) && awaits_a_holder(*job)) return;
   const std::string failure =
       failure_of([&] { is_whole ? finish(job->order, site_, stop) : expire(job->order, site_); });
   change(id, [&](Job& own) {
@@ -403,6 +418,16 @@ Recorder::Status Recorder::status() const {
           fmt::format(
               "\"{}\" lacks recorder:{}, which {}, and no other can take its feed", name, recorder,
               absent_.contains(recorder) ? "is away" : "has no address for " + feed->url()));
+    }
+    for (const std::uint32_t recorder : awaited_holders(job.order, absent_)) {
+      if (!absent_.contains(recorder) || stage_of(job.order, site_.date()) != Stage::kFinishing) {
+        continue;
+      }
+      add("recording_unfinished",
+          fmt::format(
+              "\"{}\" lacks {:.1f} s, of which the disk of recorder:{} may have some: bring "
+              "that back, or see `kvod capture disks-gone`",
+              name, missing_of(job.order).value_or(0), recorder));
     }
     if (job.last_in != store_name_) {
       add("catalog_lost", fmt::format("remembers an order for \"{}\" that the store has lost, and "

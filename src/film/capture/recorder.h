@@ -29,7 +29,8 @@ class Recorder {
     std::shared_ptr<Vigil> vigil = std::make_shared<Vigil>();  // empty once there is a take
     bool has_unread_spool = false;  // from a vigil or a restart. Only a take can tell what it holds
     std::optional<Extent> listed;
-    std::string last_in;  // the name of the store that last had the order
+    std::uint64_t listed_missing = 0;  // frames
+    std::string last_in;               // the name of the store that last had the order
     std::string why_unfollowed;
     std::string why_unlisted;
     std::string why_unfinished;
@@ -52,6 +53,7 @@ class Recorder {
   void keep_vigils();
   void stop_at_its_end(Orders& stored, Order& order) const;
   void list(std::uint64_t id);
+  bool awaits_a_holder(const Job& job) const;
   void tend(std::uint64_t id, const std::stop_token& stop);
   bool is_spool_useless(std::uint64_t id, Duration idle) const;
   void for_each_job(const std::function<void(std::uint64_t)>& work) const;

@@ -5,7 +5,6 @@
 
 #include "film/capture/cut/format.h"
 #include "film/capture/orders.h"
-#include "film/capture/turn.h"
 #include "film/capture/voters.h"
 #include "film/recording/chunk.h"
 #include "film/replication/throttle.h"
@@ -21,17 +20,6 @@ constexpr Seconds kLongestJoin = 10;  // in which a sound feed has a key frame
 
 void rest(Seconds time, const std::stop_token& stop) {
   replication::rest_until(std::chrono::steady_clock::now() + to_duration(time), stop);
-}
-
-recording::Bid bid_for(const Layout& layout, std::uint32_t recorder, bool joined_late) {
-  const auto has_a_picture = [](const Layout::Frame& frame) { return frame.picture.has_value(); };
-  recording::Bid bid;
-  bid.set_recorder(recorder);
-  bid.set_pictures(std::ranges::count_if(layout.frames, has_a_picture));
-  bid.set_whole(heard_of(layout.cursor) == Heard::kAll);
-  bid.set_joined_late(joined_late && !bid.whole());
-  bid.set_blank_until(layout.blank_until);
-  return bid;
 }
 
 std::unique_ptr<Spool> open_spool(const Site& site, const Order& order) {
@@ -85,25 +73,13 @@ Order Take::order() const {
 Take::Figures Take::figures() const {
   const std::scoped_lock lock(mutex_);
   Figures figures = figures_;
-  const std::optional<Date> heard = listener_ ? listener_->last_picture() : std::nullopt;
-  if (!order_.has_format()) {
-    // It takes a few seconds of the feed to find a format.
-    if (figures.held_since && site_.date() > after(*figures.held_since, 2 * kWorthTelling)) {
-      figures.backlog_until = heard;
-    }
-    return figures;
-  }
+  if (!order_.has_format()) return figures;
   const Timeline timeline = timeline_of(order_);
   figures.is_whole = figures.blocks >= timeline.blocks();
-  if (figures.is_whole) return figures;
-  const Date now = site_.date();
-  figures.behind = timeline.on_air(now) - timeline.start_of(figures.blocks);
-  const Date stored_until = air_date(timeline, timeline.first_frame(figures.blocks));
-  if (figures.is_late() && heard > after(stored_until, -kWorthTelling)) {
-    figures.backlog_until = heard;
+  if (const BlockIndex stored = std::max(figures.blocks, stored_until_);
+      stored < timeline.blocks()) {
+    figures.behind = timeline.on_air(site_.date()) - timeline.start_of(stored);
   }
-  figures.may_hold_more |=
-      holders_of(order_, stored_until, now, Room::kAmple).contains(site_.recorder);
   return figures;
 }
 
@@ -134,13 +110,7 @@ Troubles Take::troubles() const {
     }
   }
   const bool has_settled_in = now > after(began_, 3 * kWorthTelling);
-  if (!awaited_.empty() && has_settled_in) {
-    troubles.push_back(
-        {"recording_late",
-         fmt::format("\"{}\" waits for the backlog of recorder:{}: bring that back, or see `kvod "
-                     "capture disks-gone`",
-                     name, *awaited_.begin())});
-  } else if (figures.is_late() && has_settled_in) {
+  if (figures.is_late() && has_settled_in) {
     troubles.push_back(
         {"recording_late",
          fmt::format("\"{}\" is stored {:.0f} s behind the air, so its viewers stall: {}", name,
@@ -188,18 +158,34 @@ std::optional<Trouble> Take::trouble_of_hearing(const std::string& losses) const
                              order_.name(), lacking, lack, losses)};
 }
 
-void Take::note_stored(BlockIndex block, const Layout& own) {
+void Take::pass(Trail& trail, const recording::Sighting& seen) {
+  const Layout& own = trail.layout();
+  const Order known = order();
+  const BlockIndex block = trail.block();
   const bool is_recalled = cutter_.arrival_of(own) < began_;
-  const bool has_pictures = cutter_.has_pictures();
+  trail.pass(seen, site_.date());
+  spool_->note_stored(heard_until(timeline_of(known), block + 1, trail.live()));
+  note_whether_it_holds_more(known, cutter_.next_picture().has_value());
   const std::scoped_lock lock(mutex_);
-  figures_.may_hold_more = has_pictures;
-  awaited_.clear();
   if (heard_of(own.cursor) == Heard::kAll) {
     hearing_.whole_until = block + 1;
     hearing_.has_joined |= !is_recalled;
   }
   hearing_.silent_track = own.silent_track;
   hearing_.unrecorded_sound = cutter_.unrecorded_sound();
+  figures_.blocks = trail.block();
+  trail.tell(figures_.account);
+  stored_until_ = seen.chosen_until - 1;
+  failure_.clear();
+}
+
+// A recorder that has been replaced is done once it has let go of the feed, and has nothing left.
+void Take::note_whether_it_holds_more(const Order& known, bool holds_more) {
+  const auto own = std::ranges::find(known.holders(), site_.recorder, &Order::Holder::recorder);
+  const bool is_done = !holds_more && !listener_ && !names(known, site_.recorder);
+  const std::scoped_lock lock(mutex_);
+  figures_.may_hold_more = holds_more;
+  if (is_done && own != known.holders().end()) figures_.account.cleared_ms = own->replaced_ms();
 }
 
 void Take::run(const std::stop_token& stop) {
@@ -248,7 +234,10 @@ void Take::watch_voters(const std::stop_token& stop) {
 // Hands the cutter what has come, and has the feed for just as long as the order needs it.
 void Take::listen() {
   const Order own = order();
-  const bool is_needed = names(own, site_.recorder) && needs_its_feed(own, site_.date());
+  const Date now = site_.date();
+  const bool is_needed =
+      names(own, site_.recorder) &&
+      (needs_its_feed(own, now) || needs_its_feed(own, after(now, -cutter_.delay())));
   const bool has_more = listener_ && !listener_->may_let_go(is_needed);
   if (listener_) cutter_.add(listener_->take(), own);
   if (has_more || is_needed == (listener_ != nullptr)) return;
@@ -280,23 +269,22 @@ void Take::await_format(const std::stop_token& stop) {
     const std::optional<Format> format =
         cutter_.survey(date_of_ms(own.from_ms()), own.stream_kbps());
     if (!format) {
-      hold(std::nullopt);
+      hold(own, std::nullopt);
       continue;
     }
     const Date since = date_of_ms(format->live_since_ms());
     const bool is_wanted = format->live_since_ms() < own.until_ms();
-    hold(is_wanted && !is_unrecordable_ ? std::optional(since) : std::nullopt);
+    hold(own, is_wanted && !is_unrecordable_ ? std::optional(since) : std::nullopt);
     if (!is_wanted) continue;
-    const auto is_its_turn = [&](const Order& stored) {
+    const Date listening_since = cutter_.next_picture().value().reception.listening_since;
+    const auto start_if_due = [&](const Order& stored) {
       const Date now = site_.date();
-      if (awaits(holders_of_the_start(stored, site_.recorder, began_, since, now, room()))) {
-        return false;
-      }
+      const Start start = start_of(stored, site_.recorder, listening_since, since);
       able_since = able_since.value_or(now);
-      return now >= after(*able_since, wait_before_settling(stored, began_, since));
+      return now >= after(*able_since, start.wait) ? std::optional(start.date) : std::nullopt;
     };
     try {
-      const Order settled = settle_format(own, *format, site_, is_its_turn, stop);
+      const Order settled = settle_format(own, *format, site_, start_if_due, stop);
       const std::scoped_lock lock(mutex_);
       merge(settled, order_);
     } catch (const Unrecordable&) {
@@ -306,115 +294,74 @@ void Take::await_format(const std::stop_token& stop) {
   }
 }
 
-void Take::hold(std::optional<Date> since) {
+void Take::hold(const Order& known, std::optional<Date> since) {
+  note_whether_it_holds_more(known, since.has_value());
   const std::scoped_lock lock(mutex_);
   figures_.held_since = since;
-  figures_.may_hold_more = since.has_value();
-}
-
-Room Take::room() const { return cutter_.is_nearly_full() ? Room::kShort : Room::kAmple; }
-
-// Returns whether there are any.
-bool Take::awaits(std::set<std::uint32_t> recorders) {
-  const std::scoped_lock lock(mutex_);
-  awaited_ = std::move(recorders);
-  return !awaited_.empty();
+  figures_.account.first_picture = since.value_or(Date::max());
 }
 
 void Take::record(const std::stop_token& stop) {
-  const Order first = order();
-  // A block is proposed only once the one before it is stored. So the last but one that any server
-  // has is chosen, and a recorder that is far behind can take its cursor from there.
-  constexpr BlockIndex kWorthSkipping = 20;
-  Cursor cursor = first_cursor(first);
-  for (BlockIndex block = 0;;) {
+  if (!trail_) trail_.emplace(site_.recorder, order(), cutter_);
+  for (Seconds wait = 0;; rest(wait, stop)) {
     if (stop.stop_requested()) throw replication::Stopped();
-    while (block >= timeline_of(order()).blocks()) {
-      rest(kBetweenLooks, stop);
-      listen();
-    }
-    const recording::Sighting stored = store_block(block, cursor, stop);
-    cursor = stored.cursor.value_or(cursor);
-    spool_->note_stored(heard_until(timeline_of(first), block + 1, cursor));
-    block = stored.chosen_until > block + kWorthSkipping ? stored.chosen_until - 2 : block + 1;
-    const std::scoped_lock lock(mutex_);
-    figures_.blocks = block;
-    failure_.clear();
+    listen();
+    wait = take_a_step(*trail_);
   }
 }
 
-recording::Sighting Take::store_block(BlockIndex block, const Cursor& from,
-                                      const std::stop_token& stop) {
+// Returns how long to rest before the next.
+Seconds Take::take_a_step(Trail& trail) {
   const Order own = order();
   const Timeline timeline = timeline_of(own);
-  const Date start = air_date(timeline, timeline.first_frame(block));
+  const BlockIndex block = trail.block();
+  if (block >= timeline.blocks()) return kBetweenLooks;
   const Date end = air_date(timeline, timeline.first_frame(block + 1));
-  const auto since_the_end = [&] { return to_seconds(site_.date() - end); };
-  std::unique_lock asking(mutex_);
-  const bool joined_late = is_joining_at(block);
-  asking.unlock();
-  std::optional<Seconds> ready_at;
-  std::optional<Cutter::Block> made;
-  recording::Chunk chunk;
-  for (Seconds wait = 0;; rest(wait, stop)) {
-    listen();
-    const Layout layout = cutter_.plan(own, block, from);
-    const Seconds now = since_the_end();
-    wait = std::clamp(-now, kBetweenGlances, kBetweenLooks);
-    if (cutter_.awaits_feed(own, block, layout, site_.date())) continue;
-    ready_at = ready_at.value_or(now);
-
-    const Turn turn{from.writer() == site_.recorder, heard_of(from), heard_of(layout.cursor)};
-    recording::Panel& panel = panel_.of(order(), servers(), site_.cluster.keys);
-    const bool is_a_latecomer = joined_late && ms_of(end) >= order().disks_gone_ms();
-    recording::Bid bid = bid_for(layout, site_.recorder, is_a_latecomer);
-    if (!listener_ && !cutter_.has_pictures()) bid.set_blank_until(timeline.blocks());
-    recording::Sighting seen =
-        panel.look(block, deference_.may_bid() ? std::optional(bid) : std::nullopt);
-    const bool holds_back = deference_.holds_back(block, bid, seen.outcome, site_.date());
-    // A later block proves that this one was chosen, even if its copies have been lost since.
-    if (seen.cursor || seen.chosen_until > block + (made ? 1 : 2)) {
-      note_stored(block, layout);
-      return seen;
-    }
-    // Once a holder bids, the bids say who has more.
-    std::set<std::uint32_t> silent;
-    if (bid.joined_late() && seen.outcome != recording::BidOutcome::kUnheard) {
-      silent = holders_of(order(), start, site_.date(), room());
-      silent.erase(site_.recorder);
-      for (const std::uint32_t bidder : seen.bidders) silent.erase(bidder);
-    }
-    // Each writer more makes every block slower to choose.
-    const bool adds_nothing = layout.cursor.blank() && !names(order(), site_.recorder);
-    if (awaits(std::move(silent)) || holds_back || adds_nothing) {
-      wait = kBetweenLooks / 2;
-      continue;
-    }
-    if (const Seconds left = turn.comes_at(*ready_at) - since_the_end(); left > 0) {
-      wait = std::min(left, kBetweenLooks);
-      continue;
-    }
-    if (!made) {
-      made = cutter_.cut(own, block, layout);
-      made->cursor.set_writer(site_.recorder);
-      chunk = recording::seal_chunk(title_of(own).key, TitleId{own.id()}, block, made->play,
-                                    made->scan);
-      *chunk.mutable_cursor() = made->cursor;
-    }
-    if (std::optional<Cursor> chosen =
-            panel.propose(block, chunk, deference_.judge_old_logs(is_a_latecomer, site_.date()))) {
-      note_stored(block, layout);
-      const std::scoped_lock lock(mutex_);
-      if (chosen->writer() == site_.recorder) {
-        ++figures_.written;
-        figures_.kept += made->kept ? 1 : 0;
-        figures_.missing_frames += made->missing;
-      }
-      return {chosen};
-    }
-    // Two recorders that have outbid each other must not try again in step.
-    wait = from.writer() == site_.recorder ? kBetweenGlances : kBetweenLooks;
+  std::unique_lock lock(mutex_);
+  const Trail::Post post{names(own, site_.recorder), listener_ != nullptr,
+                         is_joining_at(block) && ms_of(end) >= own.disks_gone_ms()};
+  lock.unlock();
+  if (!trail.plan(own, post, site_.date())) {
+    return std::clamp(-trail.since_the_end(site_.date()), kBetweenGlances, kBetweenLooks);
   }
+
+  recording::Panel& panel = panel_.of(own, servers(), site_.cluster.keys);
+  recording::Sighting seen = panel.look(block, trail.bid());
+  const Trail::Step step = trail.judge(seen, site_.date());
+  if (step == Trail::Step::kWait) {
+    const Seconds left = trail.until_its_turn(site_.date());
+    return left > 0 ? std::min(left, kBetweenLooks) : kBetweenLooks / 2;
+  }
+  if (step != Trail::Step::kPass) {
+    const Cutter::Block& made = trail.cut(own);
+    recording::Chunk chunk =
+        recording::seal_chunk(key_of(own), TitleId{own.id()}, block, made.play, made.scan);
+    *chunk.mutable_cursor() = made.cursor;
+    auto& [live, mend] = seen.versions;
+    if (step == Trail::Step::kMend) {
+      if (!panel.mend(block, chunk)) return kBetweenLooks;
+      mend = made.cursor;
+    } else {
+      live = panel.propose(block, chunk, trail.old_logs(site_.date()));
+      // Two recorders that have outbid each other must not try again in step.
+      if (!live) return trail.live().writer() == site_.recorder ? kBetweenGlances : kBetweenLooks;
+      if (!trail.is_its_own(*live)) return 0;
+    }
+    count(step, made);
+  }
+  pass(trail, seen);
+  return 0;
+}
+
+void Take::count(Trail::Step step, const Cutter::Block& made) {
+  const std::scoped_lock lock(mutex_);
+  if (step == Trail::Step::kMend) {
+    ++figures_.mended;
+    return;
+  }
+  ++figures_.written;
+  figures_.kept += made.kept ? 1 : 0;
+  figures_.missing_frames += made.cursor.missing();
 }
 
 }  // namespace kvod::capture

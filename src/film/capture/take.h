@@ -1,11 +1,10 @@
 #pragma once
 
 #include "base/core/trouble.h"
-#include "film/capture/cut/cutter.h"
 #include "film/capture/duty.h"
 #include "film/capture/feed/listener.h"
 #include "film/capture/steward.h"
-#include "film/capture/turn.h"
+#include "film/capture/trail.h"
 
 namespace kvod::capture {
 
@@ -24,15 +23,16 @@ struct Vigil {
 class Take {
  public:
   struct Figures {
-    BlockIndex blocks = 0;  // that have been stored, by either recorder
+    BlockIndex blocks = 0;  // that either recorder has stored, and this one has gone past
     std::uint64_t written = 0;
     std::uint64_t kept = 0;  // of those
+    std::uint64_t mended = 0;
     std::uint64_t missing_frames = 0;
     Seconds behind = 0;  // the air, at the end of the last stored block
     bool is_whole = false;
-    std::optional<Date> held_since;     // if it has enough of the programme to give it a format
-    bool may_hold_more = true;          // of the feed than is stored, or the order says so
-    std::optional<Date> backlog_until;  // its last picture, if it is behind the air with that
+    std::optional<Date> held_since;  // if it has enough of the programme to give it a format
+    bool may_hold_more = true;       // of the feed than is stored
+    Account account;
 
     bool is_late() const;
   };
@@ -57,28 +57,27 @@ class Take {
 
   bool is_joining_at(BlockIndex block) const;
   std::optional<Trouble> trouble_of_hearing(const std::string& losses) const;  // under the mutex
-  void note_stored(BlockIndex block, const Layout& own);
+  void pass(Trail& trail, const recording::Sighting& seen);
   void run(const std::stop_token& stop);
   void watch_voters(const std::stop_token& stop);
   ServerAddresses servers() const;
   void listen();
   void recall(const std::stop_token& stop);
   void await_format(const std::stop_token& stop);
-  void hold(std::optional<Date> since);
-  Room room() const;
-  bool awaits(std::set<std::uint32_t> recorders);
+  void hold(const Order& known, std::optional<Date> since);
+  void note_whether_it_holds_more(const Order& known, bool holds_more);
   void record(const std::stop_token& stop);
-  recording::Sighting store_block(BlockIndex block, const Cursor& from,
-                                  const std::stop_token& stop);
+  Seconds take_a_step(Trail& trail);
+  void count(Trail::Step step, const Cutter::Block& made);
 
   const Site& site_;
   Ports& ports_;
   const std::unique_ptr<Spool> spool_;
   bool has_recalled_ = false;
   Cutter cutter_;
+  std::optional<Trail> trail_;  // once there is a format
   CurrentPanel panel_;
   bool is_unrecordable_ = false;  // so it holds nothing against a call-off
-  Deference deference_;
   Date began_;
   mutable std::mutex mutex_;  // guards the next eight
   Order order_;
@@ -88,9 +87,9 @@ class Take {
   std::unique_ptr<Listener> listener_;
   ServerAddresses servers_;
   std::vector<std::string> unable_voters_;
-  std::set<std::uint32_t> awaited_;  // recorders, for their backlogs
-  std::jthread thread_;              // last, so that they end first
-  std::jthread watching_;            // apart, since a roll call waits for a server that hangs
+  BlockIndex stored_until_ = 0;  // which is ahead of a recorder that mends, or has a long path
+  std::jthread thread_;          // last, so that they end first
+  std::jthread watching_;        // apart, since a roll call waits for a server that hangs
 };
 
 }  // namespace kvod::capture

@@ -42,16 +42,17 @@ struct Turn {
   }
 };
 
-// Holds back a flawed block while another recorder may have a better one. A turn is counted from
-// the air, so it orders nothing once the recorders are late. For one recorder, from block to block.
+// Holds back a flawed block while another recorder may have a better one, for the sake of the live
+// edition. A turn is counted from the air, so it orders nothing once the recorders are late. For
+// one recorder, from block to block.
 class Deference {
  public:
   // When the voters return, the other recorder's last request may take 2 s to fail.
   static constexpr Seconds kTimeToBid = 2.5;
   // To a recorder that has heard more, but may be unable to store it.
   static constexpr Seconds kLongest = 10;
-  // For whoever may have a block that was on the air before this recorder listened. Its own backlog
-  // lasts so long at up to 34 Mbit/s.
+  // For a voter that may have a block which was on the air before this recorder listened. Its own
+  // backlog lasts so long at up to 34 Mbit/s.
   static constexpr Seconds kLongestOfALatecomer = 120;
 
   // One that cannot reach most voters must not hold up one that can.
@@ -78,7 +79,7 @@ class Deference {
     if (now < after(*in_touch_since_, kTimeToBid)) return true;
     if (outcome == recording::BidOutcome::kBest) return false;
     if (!outbid_ || outbid_->first != block) outbid_ = {block, now};
-    return now < after(outbid_->second, own.joined_late() ? kLongestOfALatecomer : kLongest);
+    return now < after(outbid_->second, kLongest);
   }
 
  private:

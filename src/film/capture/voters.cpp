@@ -34,7 +34,7 @@ Request roll_call(std::uint64_t term) {
 }  // namespace
 
 Order settle_format(const Order& order, const Format& format, const Site& site,
-                    const std::function<bool(const Order&)>& may_settle,
+                    const std::function<std::optional<Date>(const Order&)>& start_of,
                     const std::stop_token& stop) {
   const TitleId title{order.id()};
   Order settled = order;
@@ -59,7 +59,9 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
   // No log that was called before the order had a format can have forgotten a vote.
   Orders orders(site.cluster.store, stop);
   const std::optional<Order> stored = orders.find(order.id());
-  if (!stored || stored->has_format() || stored->is_void()) return stored.value_or(order);
+  if (!stored || stored->has_format() || stored->call_off() == Order::FINAL) {
+    return stored.value_or(order);
+  }
   const auto has_chunks = [](const auto& each) { return each.second.chosen_until() > 0; };
   if (catalog.find(title) || orders.is_purged(order.id()) ||
       std::ranges::any_of(present, has_chunks)) {
@@ -72,7 +74,11 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
         "this");
   }
 
-  if (present.size() >= recording::majority_of(wanted) && !may_settle(*stored)) return *stored;
+  if (present.size() >= recording::majority_of(wanted)) {
+    const std::optional<Date> start = start_of(*stored);
+    if (!start) return *stored;
+    *settled.mutable_format() = backdated(format, *start);
+  }
 
   std::set<ServerId> voters;
   for (const auto& [server, called] : present) {
@@ -92,7 +98,7 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
   for (const ServerId voter : voters) settled.add_voters(raw(voter));
   // What has been heard outweighs a call-off, even if the order no longer names this recorder.
   const auto begin = [&](Order& latest) {
-    if (!latest.is_void()) merge(settled, latest);
+    if (latest.call_off() != Order::FINAL) merge(settled, latest);
   };
   return orders.amend(order.id(), begin).value_or(order);
 }

@@ -15,9 +15,10 @@ class Unrecordable : public Error {
 
 // Chooses the first voters among the servers that answer and have room, seats them, and stores them
 // with the format, unless the order has one by then. Returns the order as the store has it.
-// `may_settle` is asked about that copy once enough servers have answered.
+// Once enough servers have answered, `start_of` is shown that copy, and says when the title must
+// begin at the latest, or nothing if it is too soon to tell.
 Order settle_format(const Order& order, const Format& format, const Site& site,
-                    const std::function<bool(const Order&)>& may_settle,
+                    const std::function<std::optional<Date>(const Order&)>& start_of,
                     const std::stop_token& stop);
 
 // Gives an absent voter's place to a server that answers and has room, if there is one.

@@ -17,18 +17,15 @@ class Bids {
  public:
   void answer(const Request& look, Time now, Reply& reply) {
     reply.set_yield(is_outbid(look.bid(), look.block(), now));
-    for (const auto& [recorder, placed] : latest_) reply.add_bidders(recorder);
   }
 
   // Returns whether another recorder that is still at work has more of that block, or may
   // have: one that is at an earlier block has yet to say, unless it has said that it has none.
   bool is_outbid(const Bid& bid, int block, Time now) {
     latest_[bid.recorder()] = {bid, block, now};
-    std::erase_if(latest_,
-                  [&](const auto& each) { return now - each.second.at > kLastsAgainstALatecomer; });
+    std::erase_if(latest_, [&](const auto& each) { return now - each.second.at > kLasts; });
     return !bid.whole() && std::ranges::any_of(latest_, [&](const auto& each) {
       const Placed& rival = each.second;
-      if (!bid.joined_late() && now - rival.at > kLasts) return false;
       if (rival.block != block) return rival.block < block && rival.bid.blank_until() <= block;
       // A latecomer's pictures may belong to a later block.
       if (bid.joined_late() != rival.bid.joined_late() && bid.pictures() > 0 &&
@@ -42,8 +39,6 @@ class Bids {
  private:
   // A recorder that is cutting a block is silent, on a busy machine for several times its length.
   static constexpr Duration kLasts = std::chrono::seconds(3);
-  // One that is silent for longer may only be held up, with the only copy of the block.
-  static constexpr Duration kLastsAgainstALatecomer = std::chrono::seconds(30);
 
   struct Placed {
     Bid bid;

@@ -6,6 +6,7 @@
 #include "base/core/error.h"
 #include "base/os/entropy.h"
 #include "film/media/asset.h"
+#include "film/recording/mends.h"
 
 namespace kvod::recording {
 namespace {
@@ -59,6 +60,14 @@ Reply reply_with(Reply::Verdict verdict, std::uint64_t ballot = 0) {
   return reply;
 }
 
+Chunk as_asked(const Request& request, Chunk chunk) {
+  if (request.kind() == Request::LOOK) {
+    chunk.clear_play();
+    chunk.clear_scan();
+  }
+  return chunk;
+}
+
 }  // namespace
 
 ChunkLog::ChunkLog(std::unique_ptr<Medium> medium)
@@ -79,7 +88,7 @@ void ChunkLog::recover() {
       continue;
     }
     if (header.version < kVersionBeforeSeats || header.version > Header().version ||
-        header.record > raw(Record::kNote) || !is_a_block(header.block)) {
+        header.record > raw(Record::kMend) || !is_a_block(header.block)) {
       throw Error("the recording has a format that this program does not read");
     }
     const Place place{end_ + sizeof header, header.bytes, header.chunk_checksum};
@@ -99,6 +108,13 @@ Reply ChunkLog::answer(const Request& request) {
   if (!is_a_block(request.block())) return reply;
   if (request.kind() == Request::LOOK || request.kind() == Request::FETCH) {
     reply = tell_chosen(request).value_or(reply);
+    if (std::optional<Chunk> mend = read_mend(request.block())) {
+      *reply.mutable_mend() = as_asked(request, *std::move(mend));
+    }
+  } else if (request.kind() == Request::MEND) {
+    reply = take_mend(request);
+  } else if (request.kind() == Request::NTH_MEND) {
+    reply = tell_nth_mend(request.block());
   } else if (request.kind() == Request::RECALL) {
     const std::scoped_lock writing(writing_);
     if (note_) *reply.mutable_chunk() = read_at(*note_).value_or(Chunk());
@@ -131,6 +147,31 @@ Reply ChunkLog::answer(const Request& request) {
   return reply;
 }
 
+// It needs no seat and no term, since no viewer is shown a mend before all have been compared.
+Reply ChunkLog::take_mend(const Request& request) {
+  const std::scoped_lock writing(writing_);
+  const std::optional<Chunk> kept = read_mend(request.block());
+  if (!kept || has_more(request.chunk().cursor(), kept->cursor())) write(Record::kMend, request);
+  return reply_with(Reply::GRANTED);
+}
+
+Reply ChunkLog::tell_nth_mend(std::size_t number) const {
+  std::unique_lock lock(mutex_);
+  if (number >= mended_.size()) return reply_with(Reply::ABSTAINS, incarnation_);
+  Reply reply = reply_with(Reply::GRANTED, incarnation_);
+  reply.set_mended_block(mended_[number]);
+  lock.unlock();
+  if (std::optional<Chunk> mend = read_mend(reply.mended_block())) {
+    *reply.mutable_mend() = *std::move(mend);
+  }
+  return reply;
+}
+
+std::optional<Chunk> ChunkLog::read_mend(BlockIndex block) const {
+  const std::optional<Place> place = slot_of(block).mend;
+  return place ? read_at(*place) : std::nullopt;
+}
+
 Reply ChunkLog::answer_roll_call(const Request& request) {
   if (request.has_chunk()) {
     const std::optional<Chunk> kept = note_ ? read_at(*note_) : std::nullopt;
@@ -160,11 +201,7 @@ std::optional<Reply> ChunkLog::tell_chosen(const Request& request) {
   std::optional<Chunk> chunk = read(request.block());
   if (!chunk) return std::nullopt;
   Reply reply = reply_with(Reply::CHOSEN);
-  if (request.kind() == Request::LOOK) {
-    *reply.mutable_chunk()->mutable_cursor() = chunk->cursor();
-  } else {
-    *reply.mutable_chunk() = *std::move(chunk);
-  }
+  *reply.mutable_chunk() = as_asked(request, *std::move(chunk));
   return reply;
 }
 
@@ -202,8 +239,8 @@ Reply ChunkLog::vote(const Request& request) {
 }
 
 void ChunkLog::write(Record record, const Request& request) {
-  const bool has_chunk =
-      record == Record::kAccepted || record == Record::kTaught || record == Record::kNote;
+  const bool has_chunk = record == Record::kAccepted || record == Record::kTaught ||
+                         record == Record::kNote || record == Record::kMend;
   const std::size_t bytes = has_chunk ? request.chunk().ByteSizeLong() : 0;
   Bytes out(sizeof(Header) + bytes);
   const std::span chunk = std::span(out).subspan(sizeof(Header));
@@ -227,6 +264,10 @@ void ChunkLog::apply(Record record, BlockIndex block, std::uint64_t ballot, Plac
   if (record == Record::kUnseated) votes_from_.reset();
   if (record == Record::kTerm) term_ = ballot;
   if (record == Record::kNote) note_ = place;
+  if (record == Record::kMend) {
+    slots_[block].mend = place;
+    mended_.push_back(block);
+  }
   if (record > Record::kTaught) return;
   Slot& slot = slots_[block];
   slot.promised = std::max(slot.promised, ballot);

@@ -21,9 +21,9 @@ class Medium {
   virtual void append(std::uint64_t offset, ByteView bytes) = 0;
 };
 
-// One server's part in one recording: its votes, and the chunks that were chosen. It is a Paxos
-// acceptor for each block, and says nothing that it has not synced. Any thread may use it, and no
-// read waits for a sync. docs/formats.md has the layout.
+// One server's part in one recording: its votes, the chunks that were chosen, and their mends. It
+// is a Paxos acceptor for each block, and says nothing that it has not synced. Any thread may use
+// it, and no read waits for a sync. docs/formats.md has the layout.
 class ChunkLog {
  public:
   // A server that lacks more of the earlier blocks may have an old disk. It neither votes nor
@@ -52,7 +52,8 @@ class ChunkLog {
     kSeated,
     kUnseated,
     kTerm,
-    kNote
+    kNote,
+    kMend
   };
   struct Place {
     std::uint64_t offset = 0;
@@ -64,9 +65,13 @@ class ChunkLog {
     std::uint64_t accepted = 0;
     std::optional<Place> chunk;  // that was accepted, or chosen
     bool damaged = false;
+    std::optional<Place> mend;
   };
 
   void recover();
+  Reply take_mend(const Request& request);
+  Reply tell_nth_mend(std::size_t number) const;
+  std::optional<Chunk> read_mend(BlockIndex block) const;
   Reply answer_roll_call(const Request& request);
   bool may_vote_on(BlockIndex block) const;
   Reply vote(const Request& request);
@@ -88,6 +93,7 @@ class ChunkLog {
   mutable std::mutex mutex_;  // guards the rest
   absl::flat_hash_map<BlockIndex, Slot> slots_;
   BlockSet chosen_;
+  std::vector<BlockIndex> mended_;  // in the order in which the mends came
   BlockIndex voting_on_ = 0;
   std::optional<BlockIndex> votes_from_;
 };

@@ -85,6 +85,7 @@ void Learner::run(const std::stop_token& stop) {
       std::erase_if(progress_, [&](const auto& each) { return !tasks.contains(each.first); });
       for (const auto& task : tasks) {
         attempt([&] { has_more |= catch_up(*plan, task.first, task.second); });
+        attempt([&] { copy_mends(*plan, task.first, task.second); });
       }
     }
     std::unique_lock rest(resting);
@@ -155,17 +156,8 @@ Learner::Fetched Learner::fetch(const Plan& plan, TitleId title, BlockIndex bloc
   Fetched failure = Fetched::kNobodyHasIt;
   for (const ServerId server : task.sources) {
     if (server == self_) continue;
-    Source& source = sources_[server];
-    if (const Address address = plan.servers.at(server); source.address != address) {
-      source = {address, std::make_unique<RemoteLog>(server, address, keys_, kPatience)};
-    }
-    if (steady_now() < source.shunned_until) {
-      failure = Fetched::kNoAnswer;
-      continue;
-    }
-    std::optional<Reply> reply = source.log->ask(title, request);
+    std::optional<Reply> reply = ask(plan, server, title, request);
     if (!reply) {
-      source.shunned_until = steady_now() + kShunFor;
       failure = Fetched::kNoAnswer;
       continue;
     }
@@ -178,6 +170,36 @@ Learner::Fetched Learner::fetch(const Plan& plan, TitleId title, BlockIndex bloc
     return log.has(block) ? Fetched::kIt : Fetched::kNoAnswer;
   }
   return failure;
+}
+
+// No viewer waits for a mend, so this is seldom, and after the chunks.
+void Learner::copy_mends(const Plan& plan, TitleId title, const Task& task) {
+  Progress& progress = progress_[title];
+  if (!task.timeline || steady_now() < progress.copy_mends_at) return;
+  const auto keep = [&](const Request& mend) {
+    recordings_.answer(title, mend.SerializeAsString());
+  };
+  int left = kMostAtOnce;
+  for (const ServerId server : task.sources) {
+    MendCopier& copier = progress.mends[server];
+    for (; server != self_ && left > 0; --left) {
+      const std::optional<Reply> reply = ask(plan, server, title, copier.request());
+      if (!reply || !copier.hear(*reply, keep)) break;
+    }
+  }
+  if (left > 0) progress.copy_mends_at = steady_now() + kBetweenSearches;
+}
+
+std::optional<Reply> Learner::ask(const Plan& plan, ServerId server, TitleId title,
+                                  const Request& request) {
+  Source& source = sources_[server];
+  if (const Address address = plan.servers.at(server); source.address != address) {
+    source = {address, std::make_unique<RemoteLog>(server, address, keys_, kPatience)};
+  }
+  if (steady_now() < source.shunned_until) return std::nullopt;
+  std::optional<Reply> reply = source.log->ask(title, request);
+  if (!reply) source.shunned_until = steady_now() + kShunFor;
+  return reply;
 }
 
 }  // namespace kvod::recording

@@ -4,14 +4,15 @@
 
 #include "base/core/directory.h"
 #include "film/media/generated.h"
+#include "film/recording/mends.h"
 #include "film/recording/recordings.h"
 #include "film/recording/remote_log.h"
 
 namespace kvod::recording {
 
 // Keeps one server's recordings up with its peers', on a thread of its own. It fetches the chunks
-// that the server has missed, takes up a recording that has come to belong here, and deletes those
-// that were purged.
+// and mends that the server has missed, takes up a recording that has come to belong here, and
+// deletes those that were purged.
 class Learner {
  public:
   // Keeps the references.
@@ -41,6 +42,8 @@ class Learner {
     Time rests_until;
     BlockSet nowhere;  // earlier blocks that every peer has said that it lacks
     Time doubts_that_at;
+    std::map<ServerId, MendCopier> mends;
+    Time copy_mends_at;
   };
   enum class Fetched : std::uint8_t { kIt, kNobodyHasIt, kNoAnswer };
 
@@ -48,6 +51,9 @@ class Learner {
   void tidy(const Plan& plan);
   bool catch_up(const Plan& plan, TitleId title, const Task& task);
   Fetched fetch(const Plan& plan, TitleId title, BlockIndex block, const Task& task, ChunkLog& log);
+  void copy_mends(const Plan& plan, TitleId title, const Task& task);
+  std::optional<Reply> ask(const Plan& plan, ServerId server, TitleId title,
+                           const Request& request);
 
   ServerId self_;
   auth::Keys keys_;

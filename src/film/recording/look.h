@@ -1,9 +1,9 @@
 #pragma once
 
 #include <optional>
-#include <set>
 
 #include "film/recording/bids.h"
+#include "film/recording/mends.h"
 #include "film/recording/proposal.h"
 
 namespace kvod::recording {
@@ -12,7 +12,7 @@ struct Sighting {
   std::optional<Cursor> cursor;  // once a majority has the block
   BlockIndex chosen_until = 0;   // at any voter that answered
   BidOutcome outcome = BidOutcome::kUnheard;
-  std::set<std::uint32_t> bidders;  // the recorders of which that outcome takes account
+  Versions versions;  // the chosen chunk if any voter has it, and a mend if all that answered do
 };
 
 // Adds up the voters' answers to a look at one block. It does no I/O.
@@ -23,7 +23,13 @@ class Look {
   // Returns whether a majority has answered.
   bool hear(const Reply& reply) {
     is_outbid_ |= reply.yield();
-    sighting_.bidders.insert(reply.bidders().begin(), reply.bidders().end());
+    auto& [live, mend] = sighting_.versions;
+    if (reply.verdict() == Reply::CHOSEN) live = reply.chunk().cursor();
+    if (!reply.has_mend()) {
+      mend.reset();
+    } else if (answers_ == 0 || (mend && has_more(*mend, reply.mend().cursor()))) {
+      mend = reply.mend().cursor();
+    }
     sighting_.chosen_until = std::max(sighting_.chosen_until, reply.chosen_until());
     if (reply.verdict() == Reply::CHOSEN && ++holders_ == majority_) {
       sighting_.cursor = reply.chunk().cursor();

@@ -79,6 +79,13 @@ std::optional<Cursor> Panel::propose(BlockIndex block, const Chunk& chunk, OldLo
   return proposal.chunk().cursor();
 }
 
+bool Panel::mend(BlockIndex block, const Chunk& chunk) {
+  std::size_t holders = 0;
+  return ask(mend_for(block, chunk), [&](std::size_t /*voter*/, const auto& reply) {
+    return reply && reply->verdict() == Reply::GRANTED && ++holders == majority_of(threads_.size());
+  });
+}
+
 // False if all have answered, or time is up, and that was not enough.
 bool Panel::ask(Request request, const Listener& hear, std::optional<std::size_t> only) {
   request.set_term(term_);

@@ -32,6 +32,8 @@ class Panel {
   Sighting look(BlockIndex block, const std::optional<Bid>& bid = {});
   // The cursor of the chunk that was chosen, which may be another. Empty if this try has failed.
   std::optional<Cursor> propose(BlockIndex block, const Chunk& chunk, OldLogs old_logs);
+  // Returns whether a majority has synced it, or a mend that has as much.
+  bool mend(BlockIndex block, const Chunk& chunk);
 
   // A sentence for each server that has not answered its last request. From any thread.
   std::vector<std::string> absentees() const;

@@ -6,6 +6,7 @@
 
 #include "base/core/error.h"
 #include "base/os/durable.h"
+#include "film/recording/mends.h"
 
 namespace kvod::recording {
 namespace {
@@ -58,7 +59,7 @@ std::string Recordings::answer(TitleId title, const std::string& request) {
   Request asked;
   if (!asked.ParseFromString(request)) throw Error("the request is malformed");
   const bool only_reads = asked.kind() == Request::LOOK || asked.kind() == Request::FETCH ||
-                          asked.kind() == Request::RECALL;
+                          asked.kind() == Request::RECALL || asked.kind() == Request::NTH_MEND;
   if (asked.has_chunk() || asked.kind() == Request::ROLL_CALL || asked.kind() == Request::UNSEAT) {
     assets_.require_room(kRoomLeft);
   }
@@ -121,6 +122,10 @@ void Recordings::follow_path(TitleId title) {
     lesson.set_block(block);
     *lesson.mutable_chunk() = *std::move(chunk);
     answer(title, lesson.SerializeAsString());
+  }
+  MendCopier copier;
+  while (copier.hear(former->answer(copier.request()),
+                     [&](const Request& mend) { answer(title, mend.SerializeAsString()); })) {
   }
 }
 

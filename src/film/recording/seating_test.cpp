@@ -7,6 +7,7 @@
 
 #include "film/media/asset.h"
 #include "film/recording/bids.h"
+#include "film/recording/mends.h"
 #include "film/recording/proposal.h"
 #include "film/recording/test_voter.h"
 
@@ -77,6 +78,33 @@ TEST_F(Seat, ExpectedToFailAnOldDiskDoesNotVoteAgainOnTheBlocksJustAfterItsEnd) 
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(votes_again), "votes_again");
 }
 
+TEST_F(Seat, ALogKeepsTheFullestMendThroughARestartAndAnotherCopiesIt) {
+  const auto mend = [](BlockIndex block, std::uint32_t missing) {
+    Chunk chunk;
+    chunk.mutable_cursor()->set_missing(missing);
+    return mend_for(block, chunk);
+  };
+  boot();
+  for (const std::uint32_t missing : {5, 2, 3}) log->answer(mend(4, missing));
+  Server other;
+  other.boot();
+  MendCopier copier;
+  const auto copy = [&] {
+    const auto keep = [&](const Request& request) { other.log->answer(request); };
+    while (copier.hear(log->answer(copier.request()), keep)) {
+    }
+  };
+  boot();
+  copy();
+  disk.bytes.clear();
+  boot();
+  log->answer(mend(9, 1));
+  copy();
+  EXPECT_EQ(other.log->answer(request_for(Request::LOOK, 4)).mend().cursor().missing(), 2);
+  EXPECT_EQ(other.log->answer(request_for(Request::LOOK, 9)).mend().cursor().missing(), 1);
+  EXPECT_FALSE(other.log->has(4)) << "no viewer is shown a mend";
+}
+
 TEST(LostBlock, IsSureOnlyIfEveryVoterStillHasTheLogThatWouldHoldIt) {
   const auto seated_at = [](BlockIndex block) {
     Reply reply;
@@ -113,16 +141,6 @@ TEST(Bids, OfTwoThatEachLackSomePicturesTheFullerGoesFirstUntilItFallsSilent) {
   EXPECT_FALSE(bids.is_outbid(fuller, 7, {}));
   EXPECT_TRUE(bids.is_outbid(emptier, 7, {}));
   EXPECT_FALSE(bids.is_outbid(emptier, 7, Time(std::chrono::seconds(4))));
-}
-
-TEST(Bids, OneThatWasNotListeningWaitsLongerForASilentRival) {
-  Bid latecomer;
-  latecomer.set_recorder(1);
-  latecomer.set_joined_late(true);
-  Bids bids;
-  bids.is_outbid({}, 6, {});
-  EXPECT_TRUE(bids.is_outbid(latecomer, 7, Time(std::chrono::seconds(29))));
-  EXPECT_FALSE(bids.is_outbid(latecomer, 7, Time(std::chrono::seconds(31))));
 }
 
 TEST(Bids, OneThatWasNotListeningYieldsToFewerPictures) {

@@ -37,7 +37,9 @@ nlohmann::ordered_json describe_order(const capture::Order& order, Date now) {
                               {"pictures", nullptr},
                               {"feeds", feeds},
                               {"voters", std::vector(order.voters().begin(), order.voters().end())},
-                              {"lost_blocks", order.lost_blocks()}};
+                              {"lost_blocks", order.lost_blocks()},
+                              {"missing_s", nullptr}};
+  if (const std::optional<Seconds> missing = missing_of(order)) json["missing_s"] = *missing;
   if (order.has_keep_days()) json["keep_days"] = order.keep_days();
   if (order.has_format()) json["pictures"] = order.format().keeps_pictures() ? "kept" : "encoded";
   return json;
@@ -50,8 +52,10 @@ void print_orders(const std::vector<capture::Order>& orders, Date now, bool as_j
   constexpr std::string_view kRow = "{:9}  {:20}  {:20}  {}\n";
   fmt::print(kRow, "STATE", "FROM", "UNTIL", "NAME");
   for (const capture::Order& order : orders) {
+    const Seconds missing = missing_of(order).value_or(0);
+    const std::string lack = missing > 0 ? fmt::format(" ({:.2f} s missing)", missing) : "";
     fmt::print(kRow, name_of(stage_of(order, now)), in_utc(order.from_ms()),
-               in_utc(order.until_ms()), order.name());
+               in_utc(order.until_ms()), order.name() + lack);
   }
 }
 

@@ -21,6 +21,7 @@ Json describe_recordings(const capture::Recorder::Status& status) {
     recordings["blocks"][name] = take.blocks;
     recordings["written"][name] = take.written;
     recordings["kept"][name] = take.kept;
+    recordings["mended"][name] = take.mended;
     recordings["missing_frames"][name] = take.missing_frames;
     recordings["behind_s"][name] = take.behind;
   }

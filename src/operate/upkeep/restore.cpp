@@ -115,7 +115,7 @@ Restoration restore(const cluster::Cluster& cluster,
   Restoration done;
   const auto review_orders = [&] {
     for (const capture::Order& order : capture::Orders(config).repeat_call_offs()) {
-      (order.called_off() ? done.orders_called_off : done.orders_waiting).push_back(order.name());
+      (is_called_off(order) ? done.orders_called_off : done.orders_waiting).push_back(order.name());
     }
   };
   if (file) {

@@ -8,11 +8,17 @@
 #include "film/capture/cut/tracks.h"
 #include "film/capture/turn.h"
 #include "film/ingest/write/packer.h"
+#include "film/media/asset.h"
 
 namespace kvod::capture {
 namespace {
 
 namespace ts = media::ts;
+
+// It is the same at each recorder, and tells a picture from any other that has its timestamp.
+std::uint64_t identity_of(const AVPacket& coded) {
+  return media::checksum_of({coded.data, coded.data + coded.size}) ^ coded.pts;
+}
 
 // Each block keeps to the stream's rate by itself, since its neighbors may be another recorder's.
 Cutter::Block pack(const Order& order, BlockIndex block, const ingest::Recipe& recipe,
@@ -49,6 +55,11 @@ void Cutter::add(FeedPacket packet, const Order& order) {
     return;
   }
   if (!packet.sound_track) {
+    if (packet.coded) {
+      path_.note_heard(identity_of(*packet.coded), packet.arrival,
+                       packet.reception.listening_since);
+      last_picture_ = packet.arrival;
+    }
     pictures_.add(std::move(packet));
   } else {
     unrouted_.push(std::move(packet));
@@ -65,6 +76,17 @@ std::optional<Format> Cutter::survey(Date from, double stream_kbps) {
     unrouted_.pop();
   }
   return format;
+}
+
+std::optional<Stamp> Cutter::next_picture() {
+  const std::deque<Picture>& next = pictures_.first(1);
+  return next.empty() ? std::nullopt : std::optional(next.front().stamp);
+}
+
+Timeline Cutter::timeline_as_heard(const Order& order) const {
+  Timeline timeline = timeline_of(order);
+  timeline.extent.live_since = after(air_date(timeline, 0), delay());
+  return timeline;
 }
 
 void Cutter::route_sound(const Format& format) {
@@ -100,7 +122,8 @@ std::optional<std::string> Cutter::unrecorded_sound() const {
 
 void Cutter::wind_to(const Order& order, BlockIndex block, const Cursor& from) {
   route_sound(order.format());
-  const Timeline timeline = timeline_of(order);
+  path_.note_recorded(timeline_of(order), from);
+  const Timeline timeline = timeline_as_heard(order);
   pictures_.drop_through(mark_of(timeline, from));
   const Date on_air = air_date(timeline, timeline.first_frame(block));
   if (unrecorded_ && unrecorded_->last_heard < on_air - SoundReel::kMostApart) unrecorded_.reset();
@@ -123,7 +146,7 @@ void Cutter::wind_sound_through(const Layout& layout) {
 
 Layout Cutter::plan(const Order& order, BlockIndex block, const Cursor& from) {
   wind_to(order, block, from);
-  const Timeline timeline = timeline_of(order);
+  const Timeline timeline = timeline_as_heard(order);
   // A feed that has gone over to a higher rate takes more than a picture for each frame.
   constexpr std::size_t kMostForAFrame = 5;
   const std::size_t frames = timeline.frames_per_block;
@@ -162,7 +185,7 @@ std::optional<int> Cutter::find_silent_track(const Order& order, BlockIndex bloc
 
 bool Cutter::awaits_feed(const Order& order, BlockIndex block, const Layout& layout,
                          Date now) const {
-  const Timeline timeline = timeline_of(order);
+  const Timeline timeline = timeline_as_heard(order);
   const Seconds waited = to_seconds(now - air_date(timeline, timeline.first_frame(block + 1)));
   if (waited < (layout.ran_dry ? Turn::kPatience : 0)) return true;
   if (waited >= Turn::kPatienceForSound) return false;
@@ -209,7 +232,11 @@ Cutter::Block Cutter::cut(const Order& order, BlockIndex block, const Layout& la
       Block made = pack(order, block, tried, std::move(frames), sounds.get());
       made.cursor = layout.cursor;
       made.kept = way == Way::kKeep;
-      made.missing = static_cast<int>(std::ranges::count(shown, nullptr));
+      made.cursor.set_missing(std::ranges::count(shown, nullptr));
+      if (way == Way::kSlate) made.cursor.set_flawed(true);
+      for (const Picture* picture : shown) {
+        if (picture != nullptr) made.cursor.add_pictures(identity_of(*picture->coded));
+      }
       decoding.wait();
       return made;
     } catch (const Error&) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "film/capture/cut/path_meter.h"
 #include "film/capture/cut/picture_reel.h"
 #include "film/capture/cut/sound_reel.h"
 #include "film/capture/order.pb.h"
@@ -16,12 +17,13 @@ class Cutter {
     Bytes scan;
     Cursor cursor;
     bool kept = false;  // its pictures are the feed's own
-    int missing = 0;    // frames for which the feed had no picture
   };
 
   void add(FeedPacket packet, const Order& order);
   void add(Backlog packets, const Order& order);
-  bool is_nearly_full() const { return pictures_.is_nearly_full(); }
+  std::optional<Date> last_picture() const { return last_picture_; }  // when it came
+  // By which this recorder hears the feed after the title's time. It cuts each block so much later.
+  Seconds delay() const { return path_.delay(); }
 
   // The format of a recording that begins at about `from`, once enough of the feed has come to
   // tell. What came well before that is dropped.
@@ -35,8 +37,8 @@ class Cutter {
   // Of the latest plan. What the feed cannot give is a still picture or the slate, and silence.
   Block cut(const Order& order, BlockIndex block, const Layout& layout);
 
-  // Whether any are left, those of the latest plan among them.
-  bool has_pictures() { return !pictures_.first(1).empty(); }
+  // The first that is left, those of the latest plan among them.
+  std::optional<Stamp> next_picture();
   // When the first picture of the latest plan came, if it has any.
   std::optional<Date> arrival_of(const Layout& layout);
   // Names a stream of sound that came with the latest plan's block, and that no track has room for.
@@ -48,12 +50,15 @@ class Cutter {
     Date last_heard;
   };
 
+  Timeline timeline_as_heard(const Order& order) const;
   void route_sound(const Format& format);
   void wind_to(const Order& order, BlockIndex block, const Cursor& from);
   void wind_sound_through(const Layout& layout);
   std::optional<int> find_silent_track(const Order& order, BlockIndex block, const Layout& layout);
 
   PictureReel pictures_;
+  PathMeter path_;
+  std::optional<Date> last_picture_;
   Backlog unrouted_;              // sound
   std::deque<SoundReel> sounds_;  // one for each track
   std::optional<Unrecorded> unrecorded_;

@@ -200,6 +200,17 @@ std::optional<Format> find_format(PictureReel& reel, const Backlog& sound, Date 
   return format;
 }
 
+Format backdated(Format format, Date since) {
+  constexpr Seconds kUnevenArrival = 0.15;
+  const Cadence cadence{format.frames_per_block(), format.rate_num(), format.rate_den()};
+  const Date begins = date_of_ms(format.live_since_ms());
+  const double blocks = (to_seconds(begins - since) - kUnevenArrival) / cadence.block_length();
+  const Seconds earlier = cadence.start_of(std::max(0, static_cast<BlockIndex>(std::ceil(blocks))));
+  format.set_live_since_ms(ms_of(after(begins, -earlier)));
+  format.set_first_pts(wrap(static_cast<Ticks>(format.first_pts()) - to_ticks(earlier)));
+  return format;
+}
+
 Timeline timeline_of(const Order& order) {
   const Format& format = order.format();
   Timeline timeline{
@@ -234,6 +245,7 @@ Title title_of(const Order& order) {
     }
   }
   title.captions = {format.cea608(), format.cea708()};
+  title.missing_frames = static_cast<FrameIndex>(order.missing_so_far());
   return title;
 }
 

@@ -10,6 +10,9 @@ namespace kvod::capture {
 std::optional<Format> find_format(PictureReel& reel, const Backlog& sound, Date from,
                                   double stream_kbps);
 
+// Makes the title begin whole blocks earlier, so that it has room for what was on the air `since`.
+Format backdated(Format format, Date since);
+
 // These need an order that has its format. A recording ends with a whole block.
 Timeline timeline_of(const Order& order);
 Key key_of(const Order& order);

@@ -55,7 +55,7 @@ Mark mark_of(const Timeline& timeline, const Cursor& cursor) {
   const Seconds shown = seconds_of(wrap(pts - offset + to_ticks(frame))) - frame;
   const Date due = after(air_date(timeline, 0), shown - cursor.lead_ms() / 1e3);
   return {pts, offset, after(due, cursor.has_lag_ms() ? -frame : -kLongestUntoldLead),
-          after(due, cursor.lag_ms() / 1e3 + frame)};
+          after(due, cursor.lag_ms() / 1e3 + frame), after(air_date(timeline, 0), shown)};
 }
 
 Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
@@ -64,6 +64,10 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
   Cursor& cursor = layout.cursor;
   cursor.set_flawed(false);
   cursor.set_blank(true);
+  cursor.set_missing(timeline.frames_per_block);
+  cursor.clear_pictures();
+  cursor.clear_missing_so_far();
+  cursor.clear_gaps_until();
   const Ticks step = to_ticks(timeline.time_of(1));
   std::size_t next = 0;
   bool is_late = false;
@@ -114,6 +118,7 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
     frame.picture = next++;
     frame.clock_since = picture.reception.run_since;
     cursor.set_blank(false);
+    cursor.set_missing(cursor.missing() - 1);
     cursor.set_last_pts(picture.pts);
   }
   if (cursor.blank() && next < pictures.size()) {

@@ -27,6 +27,7 @@ struct Mark {
   // It was sent between these dates. They differ if its writer may have been held up.
   Date earliest;
   Date latest;
+  Date aired;  // its frame, in the title
 };
 
 // Which picture of the feed each frame of one block shows.

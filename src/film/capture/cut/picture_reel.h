@@ -12,7 +12,6 @@ namespace kvod::capture {
 class PictureReel {
  public:
   void add(FeedPacket packet);
-  bool is_nearly_full() const { return waiting_.is_nearly_full(); }
 
   // At least so many, if they have come. In the order of showing.
   const std::deque<Picture>& first(std::size_t count);

@@ -7,6 +7,7 @@ constexpr std::size_t kMostHeld = 128;  // two timestamps at the highest rate, w
 // A loss or a jump of the clock spoils one pace, so the median of a few is taken.
 constexpr std::size_t kPaces = 5;
 constexpr Seconds kLongestRest = 1;  // between pictures
+constexpr Seconds kLeastJump = 0.1;
 
 int fields_of(const Picture& picture) { return 2 + std::max(picture.frame->repeat_pict, 0); }
 
@@ -22,6 +23,13 @@ void PictureTimer::pass(Picture picture, std::deque<Picture>& timed) {
   if (is_stamped && (jumps || last_.arrival > after(last.arrival, kLongestRest))) {
     last_stamp_.reset();
   }
+  // A jump that is shorter than the time between two timestamps begins no run, yet the sound has
+  // two stretches for one time.
+  if (is_stamped && last_stamp_ && !paces_.empty() &&
+      seconds_of(ticks_between(stamp, time_of(fields_))) > kLeastJump) {
+    went_back_ = picture.stamp.arrival;
+  }
+  picture.stamp.reception.run_since = std::max(picture.stamp.reception.run_since, went_back_);
   if (is_stamped) measure(stamp);
   const std::int64_t since_stamp = std::exchange(fields_, fields_ + fields_of(picture));
   if (paces_.empty() && (!is_stamped || !held_.empty())) {

@@ -21,6 +21,7 @@ class PictureTimer {
   Ticks time_of(std::int64_t fields) const;
 
   Stamp last_;
+  Date went_back_;  // when a timestamp last came well before the time that the pace gave
   std::optional<Ticks> last_stamp_;
   std::int64_t fields_ = 0;   // that have been shown since that time
   std::deque<double> paces_;  // ticks for a field, between each of the latest pairs of timestamps

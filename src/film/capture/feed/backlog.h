@@ -42,7 +42,6 @@ class Backlog {
     }
   }
 
-  bool is_nearly_full() const { return bytes_ > most_bytes_ - most_bytes_ / 4; }
   bool empty() const { return packets_.empty(); }
   const std::deque<FeedPacket>& packets() const { return packets_; }
 

@@ -344,8 +344,11 @@ Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::st
   // First, so that what others change meanwhile is not listed as the restore's doing.
   std::vector<std::string> unheard = await_offers(client, nodes);
   CatalogState stored = read_catalog(client);
-  if (stored.films.empty()) run.writes().commit({put(keys::kRebuilt, "yes")});
+  if (stored.films.empty()) run.writes().commit({put(keys::kRebuilt, "begun")});
   Restored restored = restore_catalog(client, std::move(stored), {}, run.writes());
+  // Recorders put their orders back at this sign. Any sooner, they would take an edition that is
+  // not back yet for erased, and know of no call-off.
+  if (client.read(keys::kRebuilt)) run.writes().commit({put(keys::kRebuilt, "yes")});
   run.finish();
   restored.unheard = std::move(unheard);
   restored.contents.titles = restored.changes.added.size();
