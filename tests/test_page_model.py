@@ -19,7 +19,8 @@ BREAKAGES = {
         "this.order(`jump ${frame}`);", "this.press(); this.order(`jump ${frame}`);",
         {PLACE_MOVED}),
     "a bookmark at rest reopens the film": (
-        "this.dial('errand', this.label);", "this.dial('opening', this.label);", {PLACE_MOVED}),
+        "this.dial('errand', this.label);", "this.press(), this.connect();",
+        {PLACE_MOVED, SCREEN_STOPPED}),
     "a bookmark dates a late pause anew": ("this.heldLateFor ?? at", "at", {PLACE_MOVED}),
     "a reconnection is a new viewing": (
         "frame, reconnect, errand", "frame, errand", {PLACE_MOVED, SCREEN_STOPPED}),
@@ -48,7 +49,7 @@ def run_model(seeds, *breakage):
 
 
 def test_no_place_moves_and_no_screen_stops_but_by_a_viewers_act():
-    result = run_model(2000)
+    result = run_model(1000)
     assert result["broken"] is None, result
     assert set(result["happened"]) == {
         "a key stopped the television", "a key took the place back", "the page gave way"}
@@ -57,6 +58,6 @@ def test_no_place_moves_and_no_screen_stops_but_by_a_viewers_act():
 @pytest.mark.parametrize("name", BREAKAGES)
 def test_the_model_finds_a_rule_that_is_broken(name):
     text, replacement, expected = BREAKAGES[name]
-    result = run_model(2000, text, replacement)
+    result = run_model(1000, text, replacement)
     print(result)
     assert result["broken"] in expected

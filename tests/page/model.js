@@ -238,9 +238,25 @@ class Home {
     else service.startTelevision(this.pick('same', 'same', 'other'), this.pick(null, 4000));
   }
 
+  // Single events seldom line up like this, which is how most faults were found in use.
+  async giveUpAndComeBack() {
+    this.setFault(this.pick('frozen', 'frozen', 'deaf'));
+    this.act();
+    await this.run(8);
+    for (const seconds of [1, 3]) {
+      this.switchTelevision();
+      await this.run(seconds);
+    }
+    this.setFault('none');
+    await this.run(1);
+    this.act();
+  }
+
   async happen() {
     const roll = this.random();
-    if (roll < 0.45) {
+    if (roll < 0.05) {
+      await this.giveUpAndComeBack();
+    } else if (roll < 0.45) {
       if (this.fault !== 'asleep') this.act();
     } else if (roll < 0.75) {
       this.setFault(this.fault === 'none' ? this.pick('frozen', 'frozen', 'deaf', 'asleep', 'cut')

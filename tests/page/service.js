@@ -143,7 +143,8 @@ class Service {
   savePage({ frame, reached, viewer, touched, viewing }, leaves) {
     const dates = { present: reached, earlier: touched, away: leaves ? viewing.opened : -Infinity };
     this.own = { frame, at: reached };
-    if (dates[viewer] <= this.televisionPlayed.same) return;
+    // No place counts as of later than it was reached.
+    if (Math.min(dates[viewer], reached) <= this.televisionPlayed.same) return;
     if (this.place?.television) this.witness.moved(this.place.television, touched);
     this.place = this.own;
   }

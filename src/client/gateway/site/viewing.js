@@ -210,7 +210,7 @@ export class Viewing {
   sendEdits() {
     this.unanswered += this.edits.length;
     for (const { line, at } of this.edits.splice(0)) {
-      this.link.send(line, this.ageOf(this.holds ? this.pressedAt ?? this.heldLateFor ?? at : at));
+      this.link.send(line, this.ageOf(this.state === 'paused' ? this.pressedAt ?? this.heldLateFor ?? at : at));
     }
   }
 
