@@ -10,12 +10,11 @@ namespace kvod::io {
 // Memory for blocks, which fits them without the heap's rounding to size classes. Blocks that are
 // made while it lives come from it, or from the heap if it is full, and it must outlive them.
 //
-// Its pages may be lent to the kernel, which reads them at some later time. That is safe because
-// they never hold anything but sealed film, and it is nearly always right because a freed block
-// rests before its memory is used again. A packet that waits longer arrives damaged, and is mended.
+// Its pages never hold anything but sealed film, so a LoopbackLender may lend them. A freed block
+// rests, so that a reader on this machine which is a little late still finds it.
 class BlockPool final : public std::pmr::memory_resource {
  public:
-  // A block is kept for repair about as long again. An interface's queue is emptied far sooner.
+  // A block is kept for repair about as long again. A later reader loses it, and asks again.
   static constexpr Duration kRest = std::chrono::milliseconds(200);
 
   // `reserved`: in huge pages that are all touched at the start, so that no packet waits for a page

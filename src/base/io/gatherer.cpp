@@ -45,7 +45,8 @@ std::span<std::uint8_t> Gatherer::place_for(Address from, ByteView first, std::s
   return bytes <= room.size() ? room.first(bytes) : std::span<std::uint8_t>();
 }
 
-void Gatherer::add(Time now, Address from, ByteView train, std::size_t stride) {
+void Gatherer::add(Time now, Address from, ByteView train, std::size_t stride,
+                   std::optional<Time> arrived) {
   train = add_in_place(now, from, train, stride);
   // What is left may lie in the places of other packets.
   const Bytes copy(train.begin(), train.end());
@@ -57,7 +58,10 @@ void Gatherer::add(Time now, Address from, ByteView train, std::size_t stride) {
                   &load->haul.block->datagrams()[header->index * datagram.size()]);
       note(now, *load, {header->index, 1});
     } else {
-      finished_.push_back({.from = from, .datagram = {datagram.begin(), datagram.end()}});
+      // Film with a time of its own would overtake the blocks that came before it.
+      finished_.push_back({.from = from,
+                           .datagram = {datagram.begin(), datagram.end()},
+                           .arrived = header ? std::nullopt : arrived});
     }
   }
 }

@@ -20,6 +20,7 @@ struct Haul {
   std::shared_ptr<wire::Block> block;
   std::vector<Run> runs;  // the packets that came
   Bytes datagram;
+  std::optional<Time> arrived;  // of that, by the kernel, unless it is film
 
   std::size_t memory() const { return block ? block->datagrams().size() : datagram.size(); }
 };
@@ -42,7 +43,8 @@ class Gatherer {
   // which only the header is read. Empty if it must be read to somewhere else.
   std::span<std::uint8_t> place_for(Address from, ByteView first, std::size_t bytes);
   // Takes a train of datagrams that are `stride` long, from its place or from anywhere else.
-  void add(Time now, Address from, ByteView train, std::size_t stride);
+  void add(Time now, Address from, ByteView train, std::size_t stride,
+           std::optional<Time> arrived = {});
 
   // For when the socket is empty: passes on the blocks of which no more is to be expected.
   void finish_quiet(Time now);

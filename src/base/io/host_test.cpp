@@ -6,7 +6,9 @@
 #include <filesystem>
 #include <future>
 
+#include "base/io/block_pool.h"
 #include "base/io/lane_threads.h"
+#include "base/io/sender.h"
 #include "base/io/test_support.h"
 
 namespace kvod::io {
@@ -127,6 +129,71 @@ TEST_P(HostSendingTest, HostsThatHaveVanishedCostTheOthersNothing) {
 
   for (int i = 0; i < 20; ++i) Port(box_udp, kHere).send(node.port.address(), Bytes{1});
   EXPECT_TRUE(comes_true([&] { return node.heard == 20; })) << "none goes to a send-only socket";
+}
+
+// The host has no address at first, so its packets wait for ARP. The far end of the cable is in
+// this namespace, so they come back as if from outside.
+TEST_P(HostSendingTest, APacketThatWaitsForArpKeepsItsOwnFilm) {
+  if (!is_inside()) return;
+  run("sysctl -qw net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=0 "
+      "net.ipv4.conf.far.rp_filter=0");
+  const BlockPool pool(1 << 20, false, Duration(0));
+  Udp node_udp(loop, {.sends_to_many = true, .lends_from = &pool});
+  Udp box_udp(loop, {});
+  Node node(node_udp, GetParam());
+  Listener box(box_udp, {0, 7000});
+  const Address late_host{kHere.ip + 1, 7000};
+  std::vector<Bytes> expected;
+  {
+    const wire::BlockRef block = make_block(50'000, 1);
+    for (std::size_t slot = 0; slot < block->count(); ++slot) {
+      expected.emplace_back(block->datagram(slot).begin(), block->datagram(slot).end());
+    }
+    node.send(late_host, wire::Train{block});
+  }
+  ASSERT_TRUE(comes_true([&] { return node_udp.counters().datagrams_lent == expected.size(); }));
+  for (int more = 0; more < 10; ++more) {
+    node.send({late_host.ip + 1, 7000}, wire::Train{make_block(50'000, 2)});
+  }
+  run("ip link set far address 02:00:00:00:00:02 && ip address add 10.0.0.2/32 dev far && "
+      "ip neighbor replace 10.0.0.2 lladdr 02:00:00:00:00:02 dev near");
+  ASSERT_TRUE(comes_true([&] { return box.heard.size() == expected.size(); }));
+  EXPECT_TRUE(box.heard == expected);
+}
+
+TEST_F(HostTest, ALentBlockIsLetGoOnceItHasLeftThoughOtherSendsFail) {
+  if (!is_inside()) return;
+  const BlockPool pool(1 << 20, false);
+  Udp udp(loop, {.sends_to_many = true, .lends_from = &pool});
+  Counter node(udp);
+  Counter box(udp);
+  const wire::BlockRef lent = make_block(50'000);
+  const wire::BlockRef other = make_block(50'000);
+  node.port.send(box.port.address(), wire::Train{lent});
+  node.port.send({kHere.ip, 0}, wire::Train{lent});  // which the kernel refuses
+  EXPECT_GT(lent.use_count(), 1);
+  EXPECT_TRUE(comes_true([&] {
+    for (int i = 0; i < 10; ++i) node.port.send(box.port.address(), wire::Train{other});
+    return udp.counters().datagrams_lent > 2 * lent->count();
+  }));
+  EXPECT_EQ(lent.use_count(), 1);
+}
+
+TEST_F(HostTest, AHostThatRefusesSegmentsIsNotAskedAtEachTrain) {
+  Udp udp(loop, {});
+  SendSockets sockets(std::make_shared<std::vector<Socket>>(open_lanes(kLoopback, {})), {});
+  Listener box(udp);
+  sockets.note_refused_segments(box.port.address());
+  SendTally tally;
+  Sender(tally).send(sockets, box.port.address(), train, std::nullopt);
+  EXPECT_TRUE(comes_true([&] { return box.heard.size() == train.packets(); }));
+  EXPECT_FALSE(sockets.may_segment(box.port.address()));
+  EXPECT_TRUE(sockets.may_segment(kHere));
+  EXPECT_TRUE(comes_true([&] {
+    int spared = 0;
+    while (spared < 1000 && !sockets.may_segment(box.port.address())) ++spared;
+    return spared < 1000;
+  }));
 }
 
 TEST_P(HostSendingTest, AClosedPortsErrorsCostTheOthersNothing) {

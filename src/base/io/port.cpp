@@ -145,7 +145,7 @@ void Port::State::hand_over_repeats(Time now) {
 
 void Port::State::offer(Time now, const Haul& haul, std::optional<Address> group) {
   if (!haul.block) {
-    return offer(now, udp.receiver.copy(haul.from, haul.datagram, std::nullopt), group);
+    return offer(now, udp.receiver.copy(haul.from, haul.datagram, haul.arrived), group);
   }
   for (const Haul::Run& run : haul.runs) {
     enter({now, haul.from, group, run.count, haul.block->shape().datagram(), true},

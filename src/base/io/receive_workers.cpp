@@ -72,7 +72,9 @@ class ReceiveWorkers::Worker {
     std::span<std::uint8_t> place = reader.gatherer.place_for(next->from, first, next->bytes);
     if (place.empty()) place = scratch_;
     const ssize_t bytes = recv(reader.socket->fd.get(), place.data(), place.size(), MSG_DONTWAIT);
-    if (bytes > 0) reader.gatherer.add(now, next->from, place.first(bytes), next->stride);
+    if (bytes > 0) {
+      reader.gatherer.add(now, next->from, place.first(bytes), next->stride, next->arrived);
+    }
     home_.datagrams_ += next->count();
     home_.overflows_ += next->overflows;
     return true;

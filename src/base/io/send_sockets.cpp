@@ -7,11 +7,15 @@ namespace {
 
 // An ICMP error about an earlier datagram, to any destination, fails the next send once.
 constexpr int kTries = 4;
+constexpr int kMostRefusalsSpared = 100'000;
 
 }  // namespace
 
 SendSockets::SendSockets(Lanes lanes, const UdpOptions& options)
-    : lanes_(std::move(lanes)), address_(bound_address(lanes_->front().fd)), options_(options) {
+    : lanes_(std::move(lanes)),
+      address_(bound_address(lanes_->front().fd)),
+      options_(options),
+      network_lender_(address_, options) {
   if (!options.sends_to_many) return;
   own_ = open_send_only(address_, options);
   steer(lanes_->front(), options);
@@ -32,10 +36,20 @@ bool SendSockets::may_lend(const void* bytes) const {
          options_.lends_from->holds(bytes);
 }
 
-bool SendSockets::lend(mmsghdr message) {
+bool SendSockets::lend(mmsghdr message, const wire::BlockRef& block) {
+  if (address_.ip >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) {
+    return network_lender_.send(message.msg_hdr, block, interface_);
+  }
   message.msg_hdr.msg_iovlen = 0;
-  return lender_.load(*message.msg_hdr.msg_iov) && send({&message, 1}, MSG_MORE) == 1 &&
-         lender_.unload(own_);
+  return loopback_lender_.load(*message.msg_hdr.msg_iov) && send({&message, 1}, MSG_MORE) == 1 &&
+         loopback_lender_.unload(own_);
+}
+
+bool SendSockets::may_segment(Address to) {
+  if (unsegmented_.empty() || !unsegmented_.contains(to.ip)) return true;
+  refusals_spared_ = (refusals_spared_ + 1) % kMostRefusalsSpared;
+  if (refusals_spared_ == 0) unsegmented_.clear();
+  return false;
 }
 
 const os::Descriptor& SendSockets::socket() {

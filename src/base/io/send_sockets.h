@@ -1,12 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <sys/socket.h>
 
 #include <memory>
 #include <span>
 #include <vector>
 
-#include "base/io/lender.h"
+#include "base/io/loopback_lender.h"
+#include "base/io/network_lender.h"
 #include "base/io/socket.h"
 
 namespace kvod::io {
@@ -32,8 +34,13 @@ class SendSockets {
   int send(std::span<mmsghdr> messages, int flags = 0);
   // Whether these bytes may go by `lend`.
   bool may_lend(const void* bytes) const;
-  // Sends a message of one piece without copying it. False if it is still to be sent.
-  bool lend(mmsghdr message);
+  // Sends a message of one piece of `block` without copying it. False if it is still to be sent.
+  bool lend(mmsghdr message, const wire::BlockRef& block);
+
+  // Before Linux 6.11, an interface without transmit checksum offload refuses UDP_SEGMENT. Routes
+  // change, so a refusal is forgotten once so many messages have been spared it.
+  bool may_segment(Address to);
+  void note_refused_segments(Address to) { unsegmented_.insert(to.ip); }
 
  private:
   const os::Descriptor& socket();
@@ -45,7 +52,10 @@ class SendSockets {
   os::Descriptor own_;  // if it has none, it uses the port's first
   int interface_ = 0;
   int interface_given_ = 0;  // to the socket
-  Lender lender_;
+  LoopbackLender loopback_lender_;
+  NetworkLender network_lender_;
+  absl::flat_hash_set<std::uint32_t> unsegmented_;  // hosts and groups
+  int refusals_spared_ = 0;
 };
 
 }  // namespace kvod::io

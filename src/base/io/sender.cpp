@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxSegments = 64;          // UDP_MAX_SEGMENTS before Linux 6.9
 constexpr std::size_t kMaxMessageBytes = 65'507;  // what one IPv4 packet holds of UDP payload
-// Lending takes three calls, so a shorter message is cheaper to copy.
+// Lending takes several calls, so a shorter message is cheaper to copy.
 constexpr std::size_t kWorthLending = 20'000;
 
 iovec piece_of(ByteView bytes) { return {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}; }
@@ -44,13 +44,18 @@ class Message {
   std::size_t bytes() const { return datagrams_ * stride_; }
 
   // Each is false, with errno, if the message is still to be sent.
-  bool lend(SendSockets& sockets) {
+  bool lend(SendSockets& sockets, const wire::BlockRef& block) {
     return pieces_.front().iov_len >= kWorthLending && sockets.may_lend(pieces_.front().iov_base) &&
-           sockets.lend(segmented());
+           sockets.may_segment(to()) && sockets.lend(segmented(), block);
   }
   bool copy(SendSockets& sockets) {
-    mmsghdr header = segmented();
-    return sockets.send({&header, 1}) == 1 || (errno == EIO && copy_unsegmented(sockets));
+    if (sockets.may_segment(to())) {
+      mmsghdr header = segmented();
+      if (sockets.send({&header, 1}) == 1) return true;
+      if (errno != EIO) return false;
+      sockets.note_refused_segments(to());
+    }
+    return copy_unsegmented(sockets);
   }
 
  private:
@@ -71,7 +76,6 @@ class Message {
     return header;
   }
 
-  // Before Linux 6.11, an interface without transmit checksum offload refuses UDP_SEGMENT.
   bool copy_unsegmented(SendSockets& sockets) {
     if (size_ == 1) {
       auto* const start = static_cast<char*>(pieces_.front().iov_base);
@@ -120,7 +124,7 @@ void Sender::send(SendSockets& sockets, Address to, const wire::Train& train,
   for (std::size_t first = 0; first < train.packets();) {
     Message message(to, train, detour, first);
     first += message.datagrams();
-    if (message.lend(sockets)) {
+    if (message.lend(sockets, train.block)) {
       sent_.lent += message.datagrams();
     } else if (!message.copy(sockets)) {
       tally_.drops.add({message.to(), errno}, message.datagrams());

@@ -109,7 +109,8 @@ std::vector<Socket> open_lanes(Address address, const UdpOptions& options) {
   for (int lane = 0; lane < options.lanes + options.box_lanes; ++lane) {
     const bool for_boxes = (lane == 0 && options.lanes > 1) || lane >= options.lanes;
     os::Descriptor fd = open_receiver(options);
-    if (for_boxes || lane == kLinkLane) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+    // A card may join a link's frame to a train of film, which then takes it to a media lane.
+    if (for_boxes || options.lanes > 1) set_option(fd, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     // The first binds before it allows sharing, so that an address in use is still an error.
     if (lane > 0) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
     bind_to(fd, address);
@@ -131,6 +132,12 @@ os::Descriptor open_send_only(Address address, const UdpOptions& options) {
   set_option(fd, SOL_UDP, UDP_GRO, int{options.gro});
   set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
   bind_to(fd, address);
+  return fd;
+}
+
+os::Descriptor open_for_loans(Address address, const UdpOptions& options) {
+  os::Descriptor fd = open_send_only(address, options);
+  set_option(fd, SOL_SOCKET, SO_ZEROCOPY, 1);
   return fd;
 }
 

@@ -44,6 +44,8 @@ void steer(const Socket& first_lane, const UdpOptions& options);
 // One more on the lanes' address. Its sends fail with ENOBUFS when the interface's queue drops
 // them.
 os::Descriptor open_send_only(Address address, const UdpOptions& options);
+// The same, for MSG_ZEROCOPY.
+os::Descriptor open_for_loans(Address address, const UdpOptions& options);
 bool send_multicast_on(const os::Descriptor& socket, int interface);  // false if it cannot
 
 // Once it has joined, it hears that channel alone. One socket a group avoids the limit of 20

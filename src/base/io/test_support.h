@@ -10,7 +10,9 @@ namespace kvod::io {
 inline constexpr Address kLoopback{0x7F000001, 0};
 
 struct Listener : wire::Endpoint {
-  explicit Listener(Udp& udp) : port(udp, kLoopback) { port.drive_among_many(*this); }
+  explicit Listener(Udp& udp, Address address = kLoopback) : port(udp, address) {
+    port.drive_among_many(*this);
+  }
   void receive(Time now, Address from, ByteView datagram) override {
     heard.emplace_back(datagram.begin(), datagram.end());
     last_from = from;

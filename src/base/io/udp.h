@@ -29,7 +29,7 @@ struct UdpOptions {
   int ttl = 0;                 // of multicast; 0 never leaves this machine
   int dscp = 0;
   bool gro = true;
-  bool stamp_arrivals = false;  // the kernel times all arrivals, and not only the control lanes
+  bool stamp_arrivals = false;  // the kernel times all arrivals, and not only a node's unicast
   // Threads that read the groups and the media lanes, and copy film into blocks. None: the loop
   // does.
   int receive_workers = 0;

@@ -1,6 +1,7 @@
 #include "base/io/udp.h"
 
 #include <gmock/gmock.h>
+#include <netinet/udp.h>
 
 #include <deque>
 #include <filesystem>
@@ -52,6 +53,32 @@ TEST_F(UdpTest, AProcessThatReadsLateKnowsWhenTheDatagramCame) {
     std::this_thread::sleep_for(30ms);
     return waited >= 25ms;
   });
+}
+
+// A card does that to a short datagram that follows long ones. Loopback does it to one message.
+TEST_F(UdpTest, ALinksFrameThatIsJoinedToATrainOfFilmKeepsItsTime) {
+  const wire::BlockRef block = make_block(5'000);
+  Bytes joined(block->datagrams().begin(), block->datagrams().end());
+  const Bytes frame{wire::kVersion, raw(wire::Kind::kLink), 0};
+  joined.insert(joined.end(), frame.begin(), frame.end());
+  const os::Descriptor server(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const auto stride = static_cast<int>(block->shape().datagram());
+  ASSERT_EQ(setsockopt(server.get(), SOL_UDP, UDP_SEGMENT, &stride, sizeof stride), 0);
+  for (const int workers : {0, 1}) {
+    Udp laned(loop, {.receive_workers = workers, .lanes = 3});
+    Listener node(laned);
+    const sockaddr_in to = to_sockaddr(node.port.address());
+    Duration waited{};
+    node.on_receive = [&] {
+      if (node.heard.back() == frame) waited = Loop::now() - node.port.arrival(node.last_at);
+    };
+    run_until([&] {
+      sendto(server.get(), joined.data(), joined.size(), 0, reinterpret_cast<const sockaddr*>(&to),
+             sizeof to);
+      std::this_thread::sleep_for(30ms);
+      return waited >= 25ms;
+    });
+  }
 }
 
 class UdpPathTest : public UdpTest, public testing::WithParamInterface<UdpOptions> {};

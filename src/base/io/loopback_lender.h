@@ -8,9 +8,10 @@
 
 namespace kvod::io {
 
-// Passes memory to a socket by reference, through a pipe, so that sending copies nothing. The
-// kernel never says when it has done with the pages, so only a BlockPool's may be lent.
-class Lender {
+// Passes memory to a socket by reference, through a pipe, since loopback copies for MSG_ZEROCOPY.
+// The kernel never says when it has done with these pages. So only a BlockPool's may be lent, and
+// only from an address in 127.0.0.0/8, whose packets go straight to a socket of this machine.
+class LoopbackLender {
  public:
   // Takes hold of one message's bytes. False if the kernel will not, as some sandboxes forbid it.
   bool load(iovec bytes);
