@@ -194,7 +194,7 @@ for _ in $(/usr/bin/seq {12 if paused == "true" else 100}); do /bin/sleep 1; don
 
 def watch_in_ffplay(cluster, folder, monkeypatch, subscriber, start, script):
     """The script stands in for it."""
-    (folder / "ffplay").write_text(f"#!/bin/sh\nexec >/dev/null 2>&1\n{script}\n")
+    (folder / "ffplay").write_text(f"#!/bin/sh\nexec 3>&2 >/dev/null 2>&1\n{script}\n")
     (folder / "ffplay").chmod(0o755)
     monkeypatch.setattr(cluster, "environment",
                         {"KVOD_CLUSTER": str(cluster.file), "PATH": str(folder)})
@@ -215,17 +215,22 @@ def test_an_ffplay_that_hangs_at_the_films_end_is_killed(cluster, tmp_path, monk
         raise WaitedFor
 
 
-class SavedUnseen(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(raises=SavedUnseen, strict=True, reason="only its pipe tells where ffplay is")
 def test_film_that_ffplay_has_only_read_is_not_saved(cluster, tmp_path, monkeypatch):
     watch_in_ffplay(cluster, tmp_path, monkeypatch, 134, 1000,
                     f"{shutil.which('ffmpeg')} -analyzeduration 200000 -f mpegts -i -"
                     f" -an -frames:v {2 * FPS} -f null -")
-    if any(place["frame"] > 1000 for place in cluster.json("subscriber", "show", 134)["positions"]):
-        raise SavedUnseen
+    assert all(place["frame"] <= 1000
+               for place in cluster.json("subscriber", "show", 134)["positions"])
+
+
+def test_ffplay_is_saved_at_its_clock_and_not_at_what_it_has_read(cluster, tmp_path, monkeypatch):
+    """The real one shows two seconds. Its reader then takes four more, as a paused ffplay does."""
+    watch_in_ffplay(cluster, tmp_path, monkeypatch, 135, 1000,
+                    f'{shutil.which("ffmpeg")} -analyzeduration 200000 -f mpegts -i - -copyts'
+                    f' -muxdelay 0 -c copy -frames:v {2 * FPS} -f mpegts - |'
+                    f' SDL_VIDEODRIVER=dummy SDL_AUDIODRIVER=dummy {shutil.which("ffplay")} "$@"'
+                    f' 2>&3; {shutil.which("timeout")} 4 /bin/cat; exit 0')
+    assert 1000 + FPS < place_of(cluster, 135)["frame"] <= 1000 + 3 * FPS
 
 
 def test_it_takes_the_longest_token_and_refuses_a_longer_line(cluster):

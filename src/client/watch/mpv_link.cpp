@@ -5,15 +5,12 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
-#include "film/media/ts/muxer.h"
-
 namespace kvod::watch {
 namespace {
 
 constexpr std::string_view kQuestions = R"({"command": ["observe_property", 1, "time-pos"]}
 {"command": ["observe_property", 2, "pause"]}
 )";
-constexpr Seconds kTimestampDelay = Seconds{media::ts::Muxer::kDelay} / media::ts::kTicksPerSecond;
 
 }  // namespace
 
@@ -25,7 +22,7 @@ MpvLink::MpvLink() {
   os::checked(::send(ours_.get(), kQuestions.data(), kQuestions.size(), 0), "ask mpv");
 }
 
-MpvLink::Picture MpvLink::read() {
+MpvLink::Picture MpvLink::read(Time /*now*/) {
   std::array<char, 4096> bytes{};
   for (ssize_t size = 0;
        (size = ::recv(ours_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT)) > 0;) {

@@ -2,26 +2,20 @@
 
 #include <string>
 
-#include "base/core/time.h"
 #include "base/os/descriptor.h"
+#include "client/watch/player_link.h"
 
 namespace kvod::watch {
 
 // Hears from mpv where its picture is, over mpv's JSON IPC.
-class MpvLink {
+class MpvLink final : public PlayerLink {
  public:
-  struct Picture {
-    Seconds clock = -1;  // as Playout::clock; negative until there is a picture
-    bool paused = false;
-
-    bool operator==(const Picture&) const = default;
-  };
-
   MpvLink();  // throws Error
 
   // For `--input-ipc-client`. mpv quits when the link is destroyed.
   int players_end() const { return players_end_.get(); }
-  Picture read();  // never blocks
+  Picture read(Time now) override;
+  bool tells_pause_from_hang() const override { return true; }
 
  private:
   os::Descriptor ours_;

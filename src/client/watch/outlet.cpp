@@ -13,6 +13,8 @@
 #include <vector>
 
 #include "base/os/spawn.h"
+#include "client/watch/ffplay_link.h"
+#include "client/watch/mpv_link.h"
 
 namespace kvod::watch {
 namespace {
@@ -31,8 +33,8 @@ const std::vector<std::string> kMpv{"mpv",
                                     "-"};
 constexpr int kMpvsLink = 3;
 const std::vector<std::string> kFfplay{
-    "ffplay",           "-loglevel", "fatal", "-window_title", "kvod", "-autoexit",
-    "-analyzeduration", "200000",    "-f",    "mpegts",        "-"};
+    "ffplay",    "-loglevel",        "fatal",  "-stats", "-window_title", "kvod",
+    "-autoexit", "-analyzeduration", "200000", "-f",     "mpegts",        "-"};
 
 // mpv keeps its last few pictures back until more follow, so at a film's end it stops short.
 constexpr Duration kRunDryAfter = std::chrono::seconds(1);
@@ -59,10 +61,12 @@ bool await_end(pid_t player) {
 }
 
 // A picture that stands though it is not paused is that of a player that has hung.
-void await_last_frames(pid_t mpv, MpvLink& link) {
-  for (MpvLink::Picture last = link.read(); !ends_within(mpv, 2 * kTimeToEnd);) {
-    const MpvLink::Picture picture = link.read();
-    if (std::exchange(last, picture) == picture && !picture.paused) ::kill(mpv, SIGKILL);
+void await_last_frames(pid_t player, PlayerLink& link) {
+  const auto read = [&] { return link.read(std::chrono::steady_clock::now()); };
+  for (PlayerLink::Picture last = read(); !ends_within(player, 2 * kTimeToEnd);) {
+    const PlayerLink::Picture picture = read();
+    const bool stands = std::exchange(last, picture) == picture && !picture.paused;
+    if (stands && link.tells_pause_from_hang()) ::kill(player, SIGKILL);
   }
 }
 
@@ -101,9 +105,10 @@ Outlet::~Outlet() {
   if (player_ == 0) return;
   if (switched_off_) {
     await_end(player_);
-  } else if (mpv_) {
-    await_last_frames(player_, *mpv_);
+  } else {
+    await_last_frames(player_, *link_);
   }
+  link_->read(std::chrono::steady_clock::now());  // a failed player's last words go to the log
   ::waitpid(player_, nullptr, 0);
 }
 
@@ -113,10 +118,13 @@ void Outlet::start_player() {
   os::Pipe pipe = os::make_pipe();
   file_ = std::move(pipe.write_end);
   const os::Redirect film{pipe.read_end.get(), STDIN_FILENO};
-  player_ = std::max(0, os::spawn(kMpv, {film, {mpv_.emplace().players_end(), kMpvsLink}}));
+  auto mpv = std::make_unique<MpvLink>();
+  player_ = std::max(0, os::spawn(kMpv, {film, {mpv->players_end(), kMpvsLink}}));
+  link_ = std::move(mpv);
   if (player_ != 0) return;
-  mpv_.reset();
-  player_ = std::max(0, os::spawn(kFfplay, {film}));
+  auto ffplay = std::make_unique<FfplayLink>();
+  player_ = std::max(0, os::spawn(kFfplay, {film, {ffplay->players_end(), STDERR_FILENO}}));
+  link_ = std::move(ffplay);
   if (player_ == 0) throw Error("neither mpv nor ffplay is installed; add one, or use --output");
 }
 
@@ -164,8 +172,8 @@ StreamPoint Outlet::reader_is_at(Time now) {
   int unread = 0;
   os::checked(::ioctl(file_.get(), FIONREAD, &unread), "examine the reader's pipe");
   StreamPoint point{.bytes = written - unread};
-  if (!mpv_) return point;
-  const MpvLink::Picture picture = mpv_->read();
+  if (!link_) return point;
+  const PlayerLink::Picture picture = link_->read(now);
   const std::pair progress(written, picture);
   if (std::exchange(last_progress_, progress) != progress) progressed_at_ = now;
   const bool has_run_dry = unread == 0 && !picture.paused && now >= progressed_at_ + kRunDryAfter;

@@ -3,13 +3,13 @@
 #include <sys/types.h>
 
 #include <atomic>
-#include <optional>
+#include <memory>
 #include <string>
 
 #include "base/core/bytes.h"
 #include "base/os/descriptor.h"
 #include "client/watch/frames_in_flight.h"
-#include "client/watch/mpv_link.h"
+#include "client/watch/player_link.h"
 
 namespace kvod::watch {
 
@@ -29,7 +29,7 @@ class Outlet {
 
   bool is_file() const { return is_file_; }
   std::int64_t written() const { return written_; }
-  // How far the reader has come, as far as its pipe and mpv tell. A player that finds no display
+  // How far the reader has come, as far as its pipe and player tell. A player that finds no display
   // reads nothing.
   StreamPoint reader_is_at(Time now);
   // Throws Error if the reader was a player of its own, which has failed.
@@ -47,8 +47,8 @@ class Outlet {
   pid_t player_ = 0;
   std::atomic<std::int64_t> written_ = 0;
   std::atomic<bool> switched_off_ = false;
-  std::optional<MpvLink> mpv_;
-  std::pair<std::int64_t, MpvLink::Picture> last_progress_;
+  std::unique_ptr<PlayerLink> link_;  // to a player of its own
+  std::pair<std::int64_t, PlayerLink::Picture> last_progress_;
   Time progressed_at_;
 };
 
