@@ -75,3 +75,13 @@ The first repeat stays early, since one lost datagram in a hundred would otherwi
 ## What is left
 
 A box of 3.0.0 does not say that it is unattended, and a node could only guess. It keeps its minute of backdating, which is why a save that another screen has passed is still answered `OVERTAKEN`.
+
+## Later: ffplay, and boxes of 3.0.0
+
+**ffplay does say where it is.** With `-stats` it prints its clock about 30 times a second, and nothing while it is paused. `kvod watch` now reads that as it reads mpv's, so film that was only read is not saved.
+A hung ffplay is silent too, so it is still waited for at a film's end.
+
+**The store can tell that a box of 3.0.0 plays by itself.** That box does send the date of its last control. While another screen is ahead of it, it keeps the date of its freeze on its saves for a minute.
+So a picture that moves on at a date that stands, behind another screen's place, marks the session's play as unattended until a later key. It is in the store, since a node would forget it when the box moved.
+
+It depends on the order of that box's saves, which come ten seconds apart. And if no other screen has played by the box's first save after its freeze, that box calls itself attended at once. Its saves are then just those of a viewer who is there, so nothing can tell the two apart.

@@ -66,19 +66,44 @@ Date asked_for_at(const Save& save) {
   return save.parting == Parting::kViewerLeft && save.grant ? save.grant->opened : Date{};
 }
 
+// A box of 3.0.0 never says that it plays by itself. It keeps the date of its freeze on its saves,
+// but only for a minute. So a picture that moves on at a date that stands, behind another screen's
+// place, marks its session's play as unattended until a later key.
+bool plays_by_itself(const Places& places, const Save& save) {
+  const SavedPlace* attended = nullptr;
+  const SavedPlace* alone = nullptr;
+  for (const SavedPlace& saved : places.all()) {
+    if (saved.screen != save.screen || !is_of(saved, save) ||
+        saved.place.evidence != Evidence::kShown) {
+      continue;
+    }
+    (saved.unattended ? alone : attended) = &saved;
+  }
+  if (save.evidence != Evidence::kShown || attended == nullptr ||
+      save.sequence <= attended->sequence || save.touched > attended->reached) {
+    return false;
+  }
+  if (alone != nullptr && alone->sequence > attended->sequence) {
+    return alone->sequence <= save.sequence;
+  }
+  return save.date == attended->reached && save.frame > attended->place.frame &&
+         !is_of(*places.reached_last(save.screen), save);
+}
+
 SaveOutcome save_place(Places& places, const Save& save, Date now) {
   places.redate_those_after(now + kFuture, save.date - 1ms);
-  places.merge({.place = {save.frame, save.finished, save.evidence},
-                .screen = save.screen,
-                .unattended = save.attendance != Attendance::kAttended,
-                .parting = save.parting,
-                .session = save.session,
-                .began = save.began,
-                .sequence = save.sequence,
-                .reached = save.date,
-                .touched = save.touched,
-                .saved = now,
-                .opened = std::min(asked_for_at(save), save.date)});
+  places.merge(
+      {.place = {save.frame, save.finished, save.evidence},
+       .screen = save.screen,
+       .unattended = save.attendance != Attendance::kAttended || plays_by_itself(places, save),
+       .parting = save.parting,
+       .session = save.session,
+       .began = save.began,
+       .sequence = save.sequence,
+       .reached = save.date,
+       .touched = save.touched,
+       .saved = now,
+       .opened = std::min(asked_for_at(save), save.date)});
   if (!is_of(*places.own(save.screen), save)) return SaveOutcome::kSuperseded;
   return is_of(*places.reached_last(save.screen), save) ? SaveOutcome::kCommitted
                                                         : SaveOutcome::kOvertaken;

@@ -1,7 +1,6 @@
 #include "service/store/viewing_record.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -67,8 +66,8 @@ TEST(ViewingRecord, ABookmarkWhoseRemovalMayBeForgottenIsRefused) {
   EXPECT_THAT(record.bookmarks, ElementsAre(1));
 }
 
-// It keeps the date of its freeze for a minute, and never says when a key was pressed.
-TEST(ViewingRecord, ExpectedToFailWhatABoxOfTheThirdReleasePlaysByItselfUndoesNothing) {
+// It keeps the date of its freeze for a minute, and never says that it is unattended.
+TEST(ViewingRecord, WhatABoxOfTheThirdReleasePlaysByItselfUndoesNothing) {
   ViewingRecord record;
   Session frozen;
   Session other{2, kEvening + 10s, 1};
@@ -77,7 +76,12 @@ TEST(ViewingRecord, ExpectedToFailWhatABoxOfTheThirdReleasePlaysByItselfUndoesNo
   record.save(frozen.does(Kind::kPosition, 350, kEvening), kEvening + 40s);
   EXPECT_EQ(record.places.frame(), 5000);
   record.save(frozen.does(Kind::kPosition, 1850, kEvening + 100s), kEvening + 100s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record.places.frame(), 5000), "5000");
+  EXPECT_EQ(record.places.frame(), 5000);
+  EXPECT_EQ(record.places.own(0)->place.frame, 1850);
+  Save pressed = frozen.does(Kind::kPosition, 1900, kEvening + 102s);
+  pressed.touched = pressed.date;
+  record.save(pressed, pressed.date);
+  EXPECT_EQ(record.places.frame(), 1900);
 }
 
 TEST(ViewingRecord, ClocksThatWerePutBackHoldUpNoSave) {
