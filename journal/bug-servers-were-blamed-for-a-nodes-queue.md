@@ -32,3 +32,12 @@ If the route to a large and steady node grows by over 20 ms, it may refuse newco
 A node with one server cannot tell either. A link that narrows under a steady load is still blamed on the servers: `IntakeThatQueues.ExpectedToFail*`.
 
 **Tests.** `IntakeThatQueues.IsFoundByItsNodeBeforeFilmIsLostAndNoServerIsBlamed` and `tests/network-faults narrow-intake`. Both failed before.
+
+## Later: a link that narrows under its load
+
+The node's finding needed as much to arrive as ever had, which a link that has narrowed never brings. A longer route delays all servers' film and loses none, and a lossy link loses it and delays none. So a shared queue with shared loss now names the node's link too.
+
+It changes no limit, since the first try above showed that only the servers can shed feeds. They still cut themselves by their own meters. But a node now says in its frames that its link is narrow, and a server whose every node says so reports no `link_narrow`.
+`IntakeThatQueues.IsFoundIfItNarrowsUnderASteadyLoad` had failed on four seeds of four. It now passes on all, and also asks that no server is blamed.
+
+**One server and one node.** All that either end can measure is delay and loss on the one path between them, and those are the same wherever on it the queue is. The server's sentence now says that the link may be the node's. That sentence has no test.

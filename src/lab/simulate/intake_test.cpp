@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/simulate/faults.h"
 #include "lab/simulate/simulate.h"
@@ -169,9 +168,10 @@ TEST_P(IntakeThatQueues, IsFoundByItsNodeBeforeFilmIsLostAndNoServerIsBlamed) {
   EXPECT_GE(after.back().watching, 55);
 }
 
-TEST_P(IntakeThatQueues, ExpectedToFailIsFoundIfItNarrowsUnderASteadyLoad) {
+TEST_P(IntakeThatQueues, IsFoundIfItNarrowsUnderASteadyLoad) {
   play(80, 32, {"duration_s=45"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(troubles, testing::Contains("intake_narrow")), "troubles");
+  EXPECT_THAT(troubles, testing::Contains("intake_narrow"));
+  EXPECT_THAT(troubles, testing::Not(testing::Contains("link_narrow")));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, IntakeThatQueues, testing::Range(1, 5));

@@ -135,7 +135,8 @@ void Gauges::review_intake(Time now, const transport::IntakeMeter::Use& use, boo
   const Rate feeds = policy_.intake(now);
   shares.set_link(feeds, intake_.spare_beside(feeds, now));
   if (intake_.was_overrun(now)) shares.ration(now);
-  links.set_intake_full(intake_.can_drain_queue(feeds, now));
+  links.set_intake(
+      {.is_full = intake_.can_drain_queue(feeds, now), .is_narrow = intake_.is_suspect()});
 }
 
 Troubles Gauges::troubles() const {

@@ -65,6 +65,14 @@ void Gauges::advance(Time now, Duration lag, transport::Links& links) {
   transport::LinkMeter::Use use = sender_.link_use();
   use.some_are_spared = links.one_peers_intake_is_full();
   const transport::LinkMeter::Orders orders = link_.advance(now, use, delays_.size());
+  // A finding rests on echoes from access nodes. One that has found its own link narrow explains
+  // them, and goes on doing so until the finding ends.
+  if (!orders.narrow) {
+    narrow_end_ =
+        links.count_up() == 1 && directory_.servers.size() == 1 ? End::kEither : End::kOwn;
+  } else if (links.count_up() > 0 && links.count_sound_intakes() == 0) {
+    narrow_end_ = End::kNodes;
+  }
   disk_.advance(now);
   // A saturated server still has short turns, so its timers hide how far behind it is.
   cpu_.note_lag(std::max({lag, sender_.lateness(now), links.longest_unread()}));
@@ -99,7 +107,12 @@ void Gauges::advance(Time now, Duration lag, transport::Links& links) {
 }
 
 Troubles Gauges::troubles() const {
-  return joined({link_.troubles(), disk_.troubles(), cpu_.troubles()});
+  Troubles of_link = narrow_end_ == End::kNodes ? Troubles{} : link_.troubles();
+  if (narrow_end_ == End::kEither && !of_link.empty()) {
+    of_link.front().sentence +=
+        ". With one server and one access node, the narrow link may be the node's";
+  }
+  return joined({of_link, disk_.troubles(), cpu_.troubles()});
 }
 
 }  // namespace kvod::server

@@ -33,6 +33,8 @@ class Gauges {
   Troubles troubles() const;
 
  private:
+  enum class End : std::uint8_t { kOwn, kNodes, kEither };  // of the paths to the access nodes
+
   void govern(Time now, Duration lag);
 
   const Directory& directory_;
@@ -47,6 +49,7 @@ class Gauges {
   capacity::Governor governor_;
   std::map<transport::Links::PeerId, transport::UsualDelay> delays_;
   sharing::ServerLimits limits_;  // that policy was last given
+  End narrow_end_ = End::kOwn;    // if the link's meter finds one
 };
 
 }  // namespace kvod::server

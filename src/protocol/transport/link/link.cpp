@@ -100,7 +100,7 @@ void Link::hear(Time now, Time arrived, const Frame& frame) {
   peer_rest_ = std::chrono::milliseconds(frame.rest_ms());
   peer_lateness_ = lateness_of(frame);
   peer_finds_others_late_ = frame.others_late();
-  peers_intake_is_full_ = frame.intake_full();
+  peers_intake_ = {frame.intake_full(), frame.intake_narrow()};
   rouse(now + rest());
 }
 
@@ -195,7 +195,8 @@ Frame Link::bare_frame(Time now) {
   frame.set_rest_ms(std::chrono::floor<std::chrono::milliseconds>(own_rest_).count());
   frame.set_resting(now < rest_until_);
   frame.set_others_late(others_late_);
-  frame.set_intake_full(intake_full_);
+  frame.set_intake_full(intake_.is_full);
+  frame.set_intake_narrow(intake_.is_narrow);
   frame.set_late_ms(std::chrono::ceil<std::chrono::milliseconds>(own_lateness_).count());
   if (!unacknowledged_.empty() && now > unacknowledged_.front().sent_at) {
     unacknowledged_.front().followed_at = std::min(unacknowledged_.front().followed_at, now);

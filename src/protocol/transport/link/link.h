@@ -70,14 +70,20 @@ class Link {
   // Whether `frame` belongs to the link as it is up now.
   bool carries(const wire::link::Frame& frame) const;
 
+  // What an access node says of its link's way in, as in a Frame.
+  struct Intake {
+    bool is_full = false;
+    bool is_narrow = false;
+  };
+
   void set_lateness(Duration own) { own_lateness_ = own; }
   Duration peer_lateness() const { return peer_lateness_; }
   void set_others_late(bool late) { others_late_ = late; }
   bool peer_finds_others_late() const { return peer_finds_others_late_; }
   // How much longer than the quickest of late the peer's last answer was on its way here.
   Duration queue_from_peer() const { return queue_from_peer_; }
-  void set_intake_full(bool full) { intake_full_ = full; }
-  bool peers_intake_is_full() const { return peers_intake_is_full_; }
+  void set_intake(Intake own) { intake_ = own; }
+  Intake peers_intake() const { return peers_intake_; }
   bool peer_is_late() const { return peer_lateness_ > Duration::zero(); }
   // How much longer than usual anything from the peer may take. Zero between punctual ends.
   Duration patience() const;
@@ -140,8 +146,8 @@ class Link {
   bool others_late_ = false;
   bool peer_finds_others_late_ = false;
   bool others_are_prompt_ = false;
-  bool intake_full_ = false;
-  bool peers_intake_is_full_ = false;
+  Intake intake_;
+  Intake peers_intake_;
 
   Duration round_trip_{};  // the shortest of late
   Seconds offset_ = 0;

@@ -93,12 +93,18 @@ void Links::compare_peers(Time now) {
 
 bool Links::one_peers_intake_is_full() const {
   return std::ranges::count_if(std::views::values(peers_), [](const Peer& peer) {
-           return peer.link.up() && peer.link.peers_intake_is_full();
+           return peer.link.up() && peer.link.peers_intake().is_full;
          }) == 1;
 }
 
-void Links::set_intake_full(bool full) {
-  for (Peer& peer : std::views::values(peers_)) peer.link.set_intake_full(full);
+std::size_t Links::count_sound_intakes() const {
+  return std::ranges::count_if(std::views::values(peers_), [](const Peer& peer) {
+    return peer.link.up() && !peer.link.peers_intake().is_narrow;
+  });
+}
+
+void Links::set_intake(Link::Intake own) {
+  for (Peer& peer : std::views::values(peers_)) peer.link.set_intake(own);
 }
 
 Duration Links::shared_queue(Time now) const {

@@ -78,7 +78,9 @@ class Links {
   // So a delay on the way there says nothing of this end's link. If several say so at once, what
   // they have in common is more likely their servers.
   bool one_peers_intake_is_full() const;
-  void set_intake_full(bool full);
+  // The peers that are up, and have not found their own links narrow on the way in.
+  std::size_t count_sound_intakes() const;
+  void set_intake(Link::Intake own);
   // How long frames wait on their way here, if those of all peers, and at least two, wait alike.
   Duration shared_queue(Time now) const;
   std::size_t count_up() const { return count_up_; }

@@ -37,6 +37,7 @@ constexpr Duration kShortQueue = 3ms;  // which a server already takes for a sig
 constexpr Duration kQueueLingers = 300ms;
 constexpr Duration kLongQueue = 20ms;  // more than another route through a core would add
 constexpr Duration kStanding = 300ms;
+constexpr Duration kChokeLapse = 15s;  // as a server's finding does
 
 // Feeds overlap while streams merge, and may fill the link. Starts must still gain on their film.
 constexpr double kLeastSpare = 0.05;
@@ -54,6 +55,7 @@ void IntakeMeter::advance(Time now, const Use& use, bool shared, Duration queue)
   while (readings_[1].at + kLoad <= now) readings_.pop_front();
   weigh_bursts(now);
   weigh_load(now, shared);
+  weigh_choke(now, shared);
 }
 
 IntakeMeter::Spell IntakeMeter::last(Duration length) const {
@@ -104,6 +106,19 @@ bool IntakeMeter::can_drain_queue(Rate feeds, Time now) const {
          feeds < std::max(last(kBurst).arriving, last(kLoad).arriving);
 }
 
+// A longer route delays all servers' film too, but loses none. A lossy link loses it, but delays
+// none. Only a full queue on this node's own link does both.
+void IntakeMeter::weigh_choke(Time now, bool shared) {
+  const auto [arriving, loses] = last(kBurst);
+  const bool queues = long_queue_since_ <= now - kBurst && now > held_up_at_ + kStanding;
+  if (queues && (choke_ || (shared && loses))) choke_ = {choke_ ? choke_->streams : arriving, now};
+  if (choke_ && now > choke_->confirmed_at + kLoad &&
+      (now >= choke_->confirmed_at + kChokeLapse ||
+       last(kLoad).arriving > kDisproves * choke_->streams)) {
+    choke_.reset();
+  }
+}
+
 void IntakeMeter::weigh_load(Time now, bool shared) {
   if (has_standing_queue(now)) {
     narrow_ = {narrow_ ? narrow_->streams : last(kStanding).arriving, now};
@@ -139,11 +154,12 @@ Rate IntakeMeter::for_feeds(Time now) const {
 }
 
 Troubles IntakeMeter::troubles() const {
-  if (!narrow_) return {};
+  const std::optional<Finding>& finding = narrow_ ? narrow_ : choke_;
+  if (!finding) return {};
   return {{"intake_narrow",
            fmt::format("its link brings in only about {:.0f} of its {:.0f} streams, so it takes no "
                        "more",
-                       to_streams(narrow_->streams), to_streams(budget_))}};
+                       to_streams(finding->streams), to_streams(budget_))}};
 }
 
 }  // namespace kvod::transport

@@ -42,6 +42,8 @@ class IntakeMeter {
   // What feeds may take, for a newcomer to be let in. A link that is not narrow needs no limit,
   // since the node books a stream out for every one that its viewers need in.
   Rate for_feeds(Time now) const;
+  // The link is narrow, by a finding or by a choke.
+  bool is_suspect() const { return narrow_ || choke_; }
   Troubles troubles() const;
 
  private:
@@ -62,6 +64,7 @@ class IntakeMeter {
   void weigh_bursts(Time now);
   bool is_saturated() const;
   bool has_standing_queue(Time now) const;
+  void weigh_choke(Time now, bool shared);
   void weigh_load(Time now, bool shared);
   Rate capacity(Time now) const;
 
@@ -74,6 +77,9 @@ class IntakeMeter {
   Time queued_at_ = Time::min();
   Time long_queue_since_ = kNever;
   std::optional<Finding> narrow_;
+  // The link has narrowed under its load. Only the servers can shed feeds, and they do so by their
+  // own meters. So this only names the cause.
+  std::optional<Finding> choke_;
 };
 
 }  // namespace kvod::transport
