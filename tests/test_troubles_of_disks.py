@@ -31,6 +31,7 @@ def test_disks_that_are_away_with_every_copy_of_a_film(cluster):
         folder.rename(folder.with_suffix(".away"))
     cluster.assert_lasting("server:0", "disk")
     cluster.assert_lasting("server:0", "film_lost")
+    assert cluster.health("server:0") == 503
     for folder in folders:
         folder.with_suffix(".away").rename(folder)
     cluster.assert_clears("server:0", "disk")

@@ -37,8 +37,10 @@ def test_a_server_that_no_access_node_reaches(cluster):
     server = cluster.ip("server:0")
     cluster.drop(f"ip saddr {server} meta l4proto udp", f"ip daddr {server} meta l4proto udp")
     cluster.assert_lasting("server:0", "cut_off")
+    assert cluster.health("server:0") == 503
     cluster.drop()
     cluster.assert_clears("server:0", "cut_off")
+    assert cluster.health("server:0") == 200
 
 
 def test_a_gateway_that_no_access_node_answers(cluster, tmp_path):

@@ -81,6 +81,10 @@ class Walled(Cluster):
         return self.run("curl", "-sf", "--noproxy", "*",
                         f"http://{self.nodes[node]['second_address']}/metrics")
 
+    def health(self, node):
+        return int(self.run("curl", "-s", "-o", os.devnull, "-w", "%{http_code}", "--noproxy", "*",
+                            f"http://{self.nodes[node]['second_address']}/health"))
+
     def metric(self, node, name, label=""):
         """A series that is missing is an error, and not a zero."""
         [value] = re.findall(rf"^kvod_{name}{{.*{label}.*}} (\S+)$", self.scrape(node), re.M)

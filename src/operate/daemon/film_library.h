@@ -26,6 +26,7 @@ class FilmLibrary {
 
   Json status() const;
   Troubles troubles() const;
+  bool lacks_its_disk() const { return awaited_ > 0 && assets_.condition().films == 0; }
 
  private:
   void review(Time now);

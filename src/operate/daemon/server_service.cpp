@@ -14,6 +14,8 @@ namespace {
 
 // Longer than it takes to link up after a start.
 constexpr Duration kLongestUnheard = std::chrono::seconds(5);
+constexpr const char* kCutOff =
+    "it hears no access node, so no viewer can use it: if they are running, check its path to them";
 
 class ServerService final : public Service {
  public:
@@ -52,9 +54,9 @@ class ServerService final : public Service {
     members_.set_on_duty(is_lookout(directory_, id_));
   }
 
-  Json status(Time) const override {
+  Json status(Time now) const override {
     const server::Status status = server_.status();
-    return {{"trouble", status.draining ? Json("draining") : Json()},
+    return {{"trouble", why_unfit(now, status)},
             {"draining", status.draining},
             {"drained", status.draining && status.load.reserved == Rate{} && status.streams == 0},
             {"budget", {{"streams", to_streams(status.budget)}}},
@@ -76,15 +78,7 @@ class ServerService final : public Service {
 
   Troubles troubles(Time now) const override {
     Troubles all = joined({server_.troubles(), library_.troubles()});
-    if (server_.status().nodes_up > 0) {
-      alone_since_ = kNever;
-    } else if (alone_since_ == kNever) {
-      alone_since_ = now;
-    } else if (now - alone_since_ > kLongestUnheard) {
-      all.push_back({"cut_off",
-                     "it hears no access node, so no viewer can use it: if they are "
-                     "running, check its path to them"});
-    }
+    if (is_cut_off(now, server_.status())) all.push_back({"cut_off", kCutOff});
     return all;
   }
 
@@ -105,6 +99,20 @@ class ServerService final : public Service {
   }
 
  private:
+  bool is_cut_off(Time now, const server::Status& status) const {
+    alone_since_ = status.nodes_up > 0 ? kNever : std::min(alone_since_, now);
+    return now - kLongestUnheard > alone_since_;
+  }
+
+  // Null if some viewer could be served from here.
+  Json why_unfit(Time now, const server::Status& status) const {
+    if (status.draining) return "draining";
+    if (is_cut_off(now, status)) return kCutOff;
+    if (status.load.capacity == Rate{}) return "its disk answers no read";
+    if (library_.lacks_its_disk()) return "the disk that held its films is not mounted";
+    return nullptr;
+  }
+
   ServerId id_;
   media::AssetFolder assets_;
   recording::Recordings recordings_{assets_};
