@@ -25,3 +25,19 @@ A box that knows its line goes by its largest recent block, so the mean was too 
 It is not wholly cured on real processes. That script had 3 stalls, of up to 0.47 s, in one more run of four, and `kvod watch` had one of 0.08 s.
 
 With skip held down on a round trip of 200 ms, no tap shows for 3 to 9 s, in about one hold of twenty. Older boxes do the same. There the fix took gaps from 143 frames to none, but on a line that also lost 4% the stalls rose from 28 to 46. Neither has been traced, and neither has a test.
+
+## The node keeps the rule
+
+That fix had the box guess at its node's line, and left released boxes stalling. Now the node holds a large title's command back for up to 4 s after a grant, until a `Want` shows enough film to last through the next start: `changeover.h`.
+The box's guess is gone. A box with no stated line therefore acts as those of 4.0.0 and 5.0.0 do, and the old tests now test the node.
+
+| Simulated, in six runs of 40 boxes that tap 20 times, on titles of two and three streams | Stalls, with 2% loss | Median control, ms, with no loss |
+|---|---|---|
+| Nobody waits longer, as with a released box | 9 | 340 |
+| The box guesses | 0 | 356 |
+| **The node waits** | 0 | 407 |
+
+On real processes, at 4.3 streams, six boxes that tapped ten times each stalled for 1.8 s and lost 69 to 93 frames with no rule. With the node's they had no stall and no gap, and showed 6 to 8 of the taps. Each was one run.
+
+**What failed.** I had the node wait on every slow line too, and deleted the box's reckoning for a line that it knows. Nobody stalled. But the node assumes blocks of twice the mean where the box has measured them, so the longest skip of
+`SlowLine.HasItsNewFilmRepairedAfterASkipJustPastItsLead` took 1.9 s for its 1.2. Titles of one stream or less are therefore still the box's affair, which boxes of 5.0.0 keep and those of 4.0.0 do not.

@@ -115,7 +115,6 @@ Time Attachment::repeat_due() const {
 void Attachment::send(Time now, wire::Want want) {
   wire::FromBox message;
   want.set_groups_seen(groups_version_);
-  if (want.has_harm()) harm_told_ = want.harm();
   want.set_no_multicast(!hears_multicast());
   want.set_film_damaged(reception_.keeps_spoiling());
   *message.mutable_want() = std::move(want);

@@ -84,7 +84,6 @@ class Attachment {
   // It has not heard that a programme's recording was extended so far.
   bool knows_fewer_than(FrameIndex frames) const { return frames_ != 0 && frames_ < frames; }
   bool hears_multicast() const { return beacons_owed_ == 0; }
-  const wire::Harm& harm_told() const { return harm_told_; }
   bool misses_beacon() const;  // and none has come since
   const BeaconRecord& beacons() const { return beacons_; }
   const BeaconRecord& answers() const { return answers_; }
@@ -103,7 +102,6 @@ class Attachment {
   Memberships groups_;
   std::uint32_t groups_version_ = 0;
   std::optional<AccessId> standby_;
-  wire::Harm harm_told_;
 
   std::uint32_t command_;
   std::uint32_t granted_ = 0;

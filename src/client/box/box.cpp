@@ -98,6 +98,7 @@ class Box::Impl {
         uplink_(parse_token(options_.token), options_.seed, network),
         hub_(options_.access_nodes),
         listing_(hub_, uplink_, observer),
+        harm_reports_(hub_, uplink_),
         random_(options_.seed) {}
 
   void open(Time now, std::string title, std::optional<FrameIndex> frame, Opening opening,
@@ -108,6 +109,7 @@ class Box::Impl {
     }
     if (playback_) {
       past_ = counters();
+      if (playback_->admitted()) playback_->report_harm(now);
       earlier_.push_back(playback_->take_saver());
       earlier_.back().wind_up(now);
     }
@@ -176,6 +178,7 @@ class Box::Impl {
     } else if (const auto message = uplink_.receive(from, datagram)) {
       if (message->has_description()) receive(now, from, message->description());
       if (message->has_unfinished()) listing_.receive(now, message->unfinished());
+      if (message->has_harm_counted()) harm_reports_.receive(now, message->harm_counted());
       if (message->has_saved()) {
         for (Saver& saver : earlier_) {
           saver.clock().notice_sleep(now);
@@ -194,6 +197,7 @@ class Box::Impl {
     now_ = now;
     if (inquiry_) take_answer(now);
     listing_.advance(now);
+    harm_reports_.advance(now);
     for (Saver& saver : earlier_) {
       saver.clock().notice_sleep(now);
       saver.advance(now, hub_.nodes().front().address, hub_.nodes());
@@ -208,7 +212,7 @@ class Box::Impl {
   }
 
   Time deadline(Time (Playback::*of_playback)() const) const {
-    Time next = listing_.deadline();
+    Time next = std::min(listing_.deadline(), harm_reports_.deadline());
     for (const Saver& saver : earlier_) next = std::min(next, saver.deadline());
     if (playback_) return std::min(next, (*playback_.*of_playback)());
     return std::min(next, inquiry_ ? inquiry_->deadline() : kNever);
@@ -283,7 +287,7 @@ class Box::Impl {
       setup.only_if_open = reopening_.only_if_open;
     }
     inquiry_.reset();
-    playback_.emplace(now, std::move(setup), options_, hub_, uplink_, observer_);
+    playback_.emplace(now, std::move(setup), options_, hub_, uplink_, harm_reports_, observer_);
     drop_settled_savers(now);
   }
 
@@ -312,6 +316,7 @@ class Box::Impl {
   Uplink uplink_;
   Hub hub_;
   Listing listing_;
+  HarmReports harm_reports_;
   Random random_;
   Time now_;
   Time opened_at_;

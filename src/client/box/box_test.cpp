@@ -151,8 +151,9 @@ TEST_F(BoxTest, ARefusedResumeAsksEveryNodeEvenIfOneIsDead) {
   const Options all = options();
   for (std::uint64_t id = 1; id <= 50; ++id) {
     Uplink uplink(auth::Token::issue(keys, {}), 1, line);
+    HarmReports harm_reports(hub, uplink);
     Playback session(now, {.id = id, .title = {.timeline = {.extent = {.end = 100}}}}, all, hub,
-                     uplink, *this);
+                     uplink, harm_reports, *this);
     wire::ToBox message;
     message.mutable_recalled()->set_session(id);
     session.receive(now, kHome, message);

@@ -2,7 +2,6 @@
 
 #include "base/core/bytes.h"
 #include "protocol/transport/line_capacity.h"
-#include "service/sharing/streams.h"
 
 namespace kvod::box {
 namespace {
@@ -57,15 +56,6 @@ Intake::Intake(const Title& title, ClientBuffer& buffer, bool keeps_payloads,
       patience_(std::max(kPatience, pause_on_line(line_kbps))),
       reassembler_({.keeps_payloads = keeps_payloads, .line_pause = pause_on_line(line_kbps)},
                    *this) {}
-
-// The node takes a line whose rate is not known for the usual one. On that, its starts are slow for
-// any title of more than one stream.
-Duration Intake::large_block_on_line() const {
-  if (line_kbps_ > 0 || title_.rate <= kOneStream) return large_block_on_line_;
-  constexpr double kLargeBlock = 2;  // times the mean
-  return to_duration(kLargeBlock * title_.timeline.block_length() * to_streams(title_.rate) /
-                     to_streams(sharing::kUsualLine));
-}
 
 void Intake::expect(const Outlook& outlook, Needs needs) {
   outlook_ = outlook;

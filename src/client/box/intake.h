@@ -53,8 +53,8 @@ class Intake final : private transport::Reassembler::Owner {
   const Needs& needs() const { return needs_; }
   const Outlook& outlook() const { return outlook_; }
   const transport::ReassemblyCounters& counters() const { return reassembler_.counters(); }
-  // How long the line has lately taken for one. None if it is taken to start the title briskly.
-  Duration large_block_on_line() const;
+  // How long the line has lately taken for one. None if the line's rate is not known.
+  Duration large_block_on_line() const { return large_block_on_line_; }
 
  private:
   struct Missing {

@@ -241,7 +241,7 @@ TEST_F(Outage, OfTheStoreLetsNoResumeOvertakeItsBoxsOwnClose) {
   }
 }
 
-TEST_F(Outage, ExpectedToFailOfTheStoreKeepsThePlaceOfAViewerWhoQuits) {
+TEST_F(Outage, OfTheStoreKeepsThePlaceOfAViewerWhoQuits) {
   Home& home = switch_on(0);
   memory().available = false;
   run(20s);
@@ -253,7 +253,42 @@ TEST_F(Outage, ExpectedToFailOfTheStoreKeepsThePlaceOfAViewerWhoQuits) {
   const Home& again = switch_on(0, {}, std::nullopt);
   ASSERT_FALSE(again.frames.empty());
   const FrameIndex resumed_at = again.frames.front().second;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(resumed_at, left_at, 1), "resumed_at");
+  EXPECT_NEAR(resumed_at, left_at, 1);
+}
+
+TEST_F(Outage, OfTheStoreKeepsTheLastPlaceAndBookmarkForAResumeThatWaitsForItsEnd) {
+  for (std::size_t node = 0; node < nodes.size(); ++node) {
+    Home& home = switch_on(0, {}, 3000 * (node + 1));
+    memory().available = false;
+    run(20s);
+    home.box.bookmark(now);
+    const FrameIndex left_at = home.frames.back().second;
+    home.box.close(now);
+    run(8s);
+    const Home& again = switch_on(node, {}, std::nullopt, 3s + node * 170ms);
+    memory().available = true;
+    run(4s);
+    ASSERT_FALSE(again.frames.empty());
+    EXPECT_NEAR(again.frames.front().second, left_at, 1);
+    EXPECT_THAT(again.bookmarks, testing::Contains(left_at));
+  }
+}
+
+TEST_F(Outage, OfTheStoreLetsNoLastPlaceUndoALaterOne) {
+  Home& home = switch_on(0);
+  for (Node& node : nodes) node.reach_store(false);
+  run(10s);
+  home.box.close(now);
+  run(10s);
+  Node& sound = add_node("other");
+  run(2s);
+  Home& later = switch_on(nodes.size() - 1, {}, 5000, 3s);
+  later.box.close(now);
+  run(2s);
+  ASSERT_EQ(sound.status().sessions, 0);
+  for (Node& node : nodes) node.reach_store(true);
+  run(30s);
+  EXPECT_NEAR(switch_on(0, {}, std::nullopt).frames.at(0).second, later.frames.back().second, 1);
 }
 
 TEST_F(Outage, ByThePurgeOfAReplacedEditionKeepsTheClosingPlace) {

@@ -21,7 +21,7 @@ class Paced : public testing::Test, Observer, wire::Network {
     listed.add_nodes();
     hub_.learn(listed, kNode);
     playback.emplace(now_, Playback::Setup{1, title_, frame}, options_, hub_, uplink_,
-                     static_cast<Observer&>(*this));
+                     harm_reports_, static_cast<Observer&>(*this));
     grant(1);
   }
 
@@ -111,6 +111,7 @@ class Paced : public testing::Test, Observer, wire::Network {
   auth::Token token_ = auth::Token::issue(auth::Keys::from_seed(1), {});
   Uplink uplink_{token_, 1, *this};
   Hub hub_{{kNode}};
+  HarmReports harm_reports_{hub_, uplink_};
 };
 
 TEST_F(Paced, AQuickStartDoesNotWaitForItsSecondBlock) {

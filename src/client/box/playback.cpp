@@ -24,10 +24,11 @@ constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 6> kStops{
 }  // namespace
 
 Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Uplink& uplink,
-                   Observer& observer)
+                   HarmReports& harm_reports, Observer& observer)
     : options_(options),
       hub_(hub),
       uplink_(uplink),
+      harm_reports_(harm_reports),
       observer_(observer),
       id_(setup.id),
       title_(std::move(setup.title)),
@@ -112,13 +113,12 @@ bool Playback::stop(Time now, const wire::Status& status) {
 }
 
 void Playback::receive(Time now, Address from, const wire::Status& status) {
+  if (status.has_harm_counted()) hear_of_count(status.harm_counted());
   if (!roaming_ || !roaming_->deals_with(from)) return;
   if (stop(now, status)) return;
   hub_.learn(status.hub(), from);
   if (!roaming_->receive(now, from, status)) return;
   check_in_.set_needed(now, status.out_of_touch());
-  const wire::Harm& told = roaming_->current().harm_told();
-  if (told.ByteSizeLong() > 0) harm_counted_ = told;
   follow_roaming(now);
   if (stage_ == Stage::kAsking && !status.refusal().empty() && !status.go_elsewhere()) {
     if (!refusal_) {

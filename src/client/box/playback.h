@@ -7,6 +7,7 @@
 #include "client/box/box.h"
 #include "client/box/check_in.h"
 #include "client/box/circuit_breaker.h"
+#include "client/box/harm_reports.h"
 #include "client/box/inquiry.h"
 #include "client/box/intake.h"
 #include "client/box/live_edge.h"
@@ -37,7 +38,7 @@ class Playback {
 
   // It begins at the first node of `hub`.
   Playback(Time now, Setup setup, const Options& options, Hub& hub, Uplink& uplink,
-           Observer& observer);
+           HarmReports& harm_reports, Observer& observer);
 
   void play(Time now);
   void pause(Time now);
@@ -66,6 +67,7 @@ class Playback {
 
   // For a box that is about to destroy this, and goes on with the saves.
   Saver take_saver() { return std::move(saver_); }
+  void report_harm(Time now);  // at the session's end
 
   void outline(Footprint& footprint) const;
 
@@ -152,6 +154,7 @@ class Playback {
 
   wire::Tally tally() const;
   wire::Harm harm() const;
+  void hear_of_count(const wire::Harm& counted);
   wire::Ending ending(CloseReason reason) const;
   wire::Want make_want() const;
   void describe(wire::Command& command, std::uint32_t number, wire::Mode mode, FrameIndex frame,
@@ -160,6 +163,7 @@ class Playback {
   const Options& options_;
   Hub& hub_;
   Uplink& uplink_;
+  HarmReports& harm_reports_;
   Observer& observer_;
   std::uint64_t id_;
   Title title_;
@@ -207,7 +211,7 @@ class Playback {
   wire::LineRecord line_;
   Time opened_at_;
   std::uint32_t start_ms_ = 0;  // as in Want
-  wire::Harm harm_counted_;     // a node has answered since it was told
+  wire::Harm harm_counted_;     // as nodes have said
 
   Time may_fetch_at_{};
   Time next_save_{};  // the first is due as soon as there is a place

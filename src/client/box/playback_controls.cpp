@@ -139,6 +139,7 @@ void Playback::close(Time now, CloseReason reason) {
       how.never_played() ? saver_.use_ticket(ticket_) : go_on_record(now);
     }
     saver_.close(now, last, std::move(how));
+    report_harm(now);
     observer_.stopped_at(now, picture.frame);
   }
   // Its grant lets it back in unjudged, so its room must not go to a newcomer meanwhile.

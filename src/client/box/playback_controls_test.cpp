@@ -61,7 +61,8 @@ class Controls : public testing::Test, Observer, wire::Network {
     hub.learn(listed, kNode);
     return hub;
   }();
-  Playback playback_{now_, {1, title_, 1200}, options_, hub_, uplink_, *this};
+  HarmReports harm_reports_{hub_, uplink_};
+  Playback playback_{now_, {1, title_, 1200}, options_, hub_, uplink_, harm_reports_, *this};
 };
 
 TEST_F(Controls, AScanThatHasBrokenOffShowsNoMoreOnceAnotherIsPressed) {

@@ -44,6 +44,21 @@ wire::Harm Playback::harm() const {
   return harm;
 }
 
+void Playback::hear_of_count(const wire::Harm& counted) {
+  harm_counted_.set_stalls(std::max(harm_counted_.stalls(), counted.stalls()));
+  harm_counted_.set_gap_frames(std::max(harm_counted_.gap_frames(), counted.gap_frames()));
+  harm_counted_.set_line_failures(std::max(harm_counted_.line_failures(), counted.line_failures()));
+}
+
+void Playback::report_harm(Time now) {
+  wire::HarmReport report;
+  report.set_session(id_);
+  *report.mutable_harm() = harm();
+  *report.mutable_harm_counted() = harm_counted_;
+  if (report.harm().SerializeAsString() == harm_counted_.SerializeAsString()) return;
+  harm_reports_.add(now, std::move(report), node_.address);
+}
+
 wire::Want Playback::make_want() const {
   constexpr Duration kWorthTelling = std::chrono::seconds(1);
   wire::Want want;

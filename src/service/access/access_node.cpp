@@ -109,6 +109,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     registry_.advance(now);
     sessions_.advance(now);
     reporter_.advance(now);
+    desk_.advance(now);
     gauges_.panel().advance(now);
     boxes_.doorways().hand_over();
     sender_.leave_room(now, static_cast<double>(boxes_.take_bytes_sent()));
@@ -329,6 +330,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         return sessions_.check_in(now, caller, message.check_in());
       case wire::FromBox::kLeave:
         return sessions_.leave(now, caller, message.leave());
+      case wire::FromBox::kHarmReport:
+        return sessions_.count(now, caller, message.harm_report());
       case wire::FromBox::kFetch:
         return serve(now, caller, message.fetch());
       case wire::FromBox::kEcho:

@@ -165,6 +165,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   const std::uint8_t screen = caller.claim.screen();
   const bool goes_on = request.own_place();
   store_.recall(kept, screen, [=, this](Time then, const store::Recalled& stored) {
+    if (late_saves_.outdates_recall(then, kept)) return;  // the box asks again
     wire::ToBox answer = empty;
     wire::Recalled& recalled = *answer.mutable_recalled();
     const std::optional<store::StoredGrant>& held = stored.grant;
@@ -242,9 +243,11 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request,
   if (admitted) save.grant = to_stored(*grant, end_of_grant(request));
   save.is_relayed = !plays_here && !request.closing();
   const bool unattended = request.unattended();
+  if (admitted) late_saves_.sent(now, save);
   store_.save(save, [=, this](Time then, store::SaveOutcome outcome) {
     using enum store::SaveOutcome;
     unstored_since_ = kNever;
+    late_saves_.answered(save);
     if (outcome == kOvertaken || outcome == kSuperseded || outcome == kBarred) {
       ++counters_["save_fenced"];
     }

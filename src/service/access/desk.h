@@ -5,6 +5,7 @@
 #include "base/core/trouble.h"
 #include "protocol/transport/meters.h"
 #include "service/access/boxes.h"
+#include "service/access/late_saves.h"
 #include "service/access/registry_client.h"
 #include "service/access/reporter.h"
 
@@ -22,13 +23,15 @@ class Desk {
         reporter_(reporter),
         registry_(registry),
         boxes_(boxes),
-        counters_(counters) {}
+        counters_(counters),
+        late_saves_(store) {}
 
   void describe(Time now, const auth::Caller& caller, const wire::Describe& request);
   void list_unfinished(Time now, const auth::Caller& caller);
   void recall(Time now, const auth::Caller& caller, const wire::Recall& request);
   void save(Time now, const auth::Caller& caller, const wire::Save& request, bool plays_here);
 
+  void advance(Time now) { late_saves_.advance(now); }  // a node wakes for each beacon
   Troubles troubles(Time now) const;
 
  private:
@@ -48,6 +51,7 @@ class Desk {
   RegistryClient& registry_;
   Boxes& boxes_;
   transport::Counters& counters_;
+  LateSaves late_saves_;
   absl::flat_hash_map<ScreenId, transport::TokenBucket> allowances_;
   Time tidy_at_{};
   Time unstored_since_ = kNever;  // the first save after the last that was answered

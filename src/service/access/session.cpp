@@ -9,8 +9,6 @@ namespace {
 constexpr Seconds kBehind = 4;
 constexpr Seconds kLeastMemory = 1;
 constexpr Seconds kMostMemory = 100'000;
-// In one Want: ten seconds of lost frames, so that one wild figure cannot drown the honest ones.
-constexpr std::uint64_t kMostHarm = 600;
 
 bool is_valid(const wire::Command& command, const Timeline& timeline) {
   return command.number() > 0 && wire::Mode_IsValid(command.mode()) && command.frame() >= 0 &&
@@ -78,24 +76,6 @@ void note_darkness(Time now, Session& session, const wire::Want& want) {
   } else {
     session.dark_from = kNever;
   }
-}
-
-void count_harm(Session& session, const wire::Want& want, Harm& total) {
-  const auto count = [&](std::uint64_t Harm::* kind, std::uint32_t (wire::Harm::*told)() const) {
-    const std::uint64_t counted =
-        std::max<std::uint64_t>(session.harm.*kind, (want.harm_counted().*told)());
-    session.harm.*kind = std::max<std::uint64_t>(counted, (want.harm().*told)());
-    total.*kind += std::min(session.harm.*kind - counted, kMostHarm);
-  };
-  count(&Harm::stalls, &wire::Harm::stalls);
-  count(&Harm::gap_frames, &wire::Harm::gap_frames);
-  count(&Harm::line_failures, &wire::Harm::line_failures);
-}
-
-// A box that comes with its picture playing has been counted where it started.
-void count_start(Session& session, const wire::Want& want, StartTimes& total) {
-  if (want.start_ms() == 0 || std::exchange(session.start_counted, true)) return;
-  if (session.wants_heard > 1) total.add(want.start_ms() / 1000.0);
 }
 
 const wire::Command& latest_of(const wire::Want& want) {

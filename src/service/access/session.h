@@ -19,6 +19,7 @@ namespace kvod::access {
 struct HeldWant {
   wire::Want want;
   bool is_arrival = false;  // policy does not know the session
+  Time waits_until{};       // for the picture to have enough film in hand: see changeover.h
 };
 
 // A session's life at one node. It ends from any stage, when the box leaves or falls silent.
@@ -64,6 +65,9 @@ struct BoxTraits {
 // What a node keeps for one box. All of it can be rebuilt from that box's next Want.
 struct Session : transport::Appointment {
   bool admitted() const { return stage == Stage::kTakingOver || stage == Stage::kAdmitted; }
+  Time request_due() const {
+    return request ? std::max(controls.open_at(), request->waits_until) : kNever;
+  }
 
   ViewerId viewer{};
   std::uint64_t id = 0;  // the box's own name for it
@@ -92,6 +96,7 @@ struct Session : transport::Appointment {
   std::uint32_t command = 0;  // the newest seen
   wire::Mode mode{};          // of the newest that policy has been told
   std::uint32_t granted = 0;
+  Time granted_at = Time::min();  // of a control, and not of the opening
   std::optional<HeldWant> request;
   Time status_at = kNever;
   std::uint32_t wants_heard = 0;
@@ -100,7 +105,6 @@ struct Session : transport::Appointment {
   std::optional<AccessId> standby;
   Time dark_from = kNever;  // from then on it should have a picture, and has none
   Time heard_multicast;     // when it last said so
-  Harm harm;                // as far as it has been counted
   bool start_counted = false;
 
   PlayMeter meter;
@@ -122,10 +126,6 @@ BoxTraits traits_of(const wire::Want& want, Seconds usual);
 
 // Makes what is new in the Want the session's request. True if that is a further command.
 bool hold_if_new(Session& session, const wire::Want& want);
-
-// Adds to `total` what the Want tells of, and no node has counted yet.
-void count_harm(Session& session, const wire::Want& want, Harm& total);
-void count_start(Session& session, const wire::Want& want, StartTimes& total);
 
 void note_traits(Time now, Session& session, BoxTraits traits);
 // Sets `dark_from`. A box is given some time for its first picture.

@@ -2,6 +2,7 @@
 
 #include "base/core/prefetch.h"
 #include "protocol/wire/location.h"
+#include "service/access/changeover.h"
 
 namespace kvod::access {
 namespace {
@@ -115,6 +116,13 @@ const transport::LossRecord& SessionStreams::losses_of(const Session& session) c
 void SessionStreams::prefetch(const Session& session) const {
   kvod::prefetch(&sender_.receiver(raw(session.viewer)), sizeof(transport::Receiver));
   policy_.prefetch(session.viewer);
+}
+
+Time SessionStreams::changeover_at(const Session& session, const wire::Want& want) const {
+  const Timeline* timeline = policy_.timeline_of(session.viewer);
+  if (timeline == nullptr) return {};
+  const Rate line = sender_.receiver(raw(session.viewer)).line().rate;
+  return access::changeover_at(session, *timeline, line, want);
 }
 
 sharing::Box SessionStreams::box_of(const Session& session) const {

@@ -31,6 +31,7 @@ class SessionStreams {
   // Fills in the groups, and whether the node is full. True if the box has confirmed these groups.
   bool describe(Time now, const Session& session, wire::Status& status) const;
   const transport::LossRecord& losses_of(const Session& session) const;
+  Time changeover_at(const Session& session, const wire::Want& want) const;  // see changeover.h
   // Adds the film that has left since the last call to the session's meter.
   void read_meter(Session& session);
   void prefetch(const Session& session) const;

@@ -53,6 +53,7 @@ void Sessions::prefetch(ScreenId screen) const {
 }
 
 void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want, bool accepting) {
+  scorecard_.hear(now, caller, want);
   Session* session = table_.visit(now, caller, want.session());
   const Title* title = directory_.find(session != nullptr ? session->title : TitleId{want.title()});
   if (title == nullptr) {
@@ -127,6 +128,13 @@ void Sessions::leave(Time now, const auth::Caller& caller, const wire::Leave& le
   close(now, *session, leave.may_return() ? Ending::kForgotten : Ending::kLeft);
 }
 
+void Sessions::count(Time now, const auth::Caller& caller, const wire::HarmReport& report) {
+  scorecard_.hear(now, caller, report);
+  wire::ToBox answer;
+  answer.mutable_harm_counted()->set_session(report.session());
+  boxes_.send(caller, answer);
+}
+
 void Sessions::forget_all(Time now) {
   while (table_.size() > 0) close(now, table_.all().front(), Ending::kForgotten);
 }
@@ -178,6 +186,7 @@ void Sessions::follow_households(Time now) {
 void Sessions::tidy(Time now) {
   tidy_at_ = now + kTidyEvery;
   admission_.tidy(now);
+  scorecard_.tidy(now);
   if (!standbys_.refresh()) return;
   for (Session& session : table_.all()) session.standby = standbys_.deal();
 }
@@ -206,7 +215,7 @@ void Sessions::take_answers(Time now) {
   for (const auto& [caller, id, title, refusal, recalled] : refusals) {
     const Session* live = table_.find(caller.claim.screen_id());
     if (live != nullptr && live->id == id) continue;
-    scorecard_.note_refusal(now, caller, title, refusal);
+    scorecard_.note_refusal(now, caller, id, title, refusal);
     turn_away(caller, id, refusal);
   }
 }
@@ -235,7 +244,7 @@ void Sessions::attend(Time now, Session& session) {
     } else {
       // Otherwise a homecoming was only put off.
       if (session.lacks_credentials) {
-        scorecard_.note_refusal(now, session.caller, session.title, session.refusal);
+        scorecard_.note_refusal(now, session.caller, session.id, session.title, session.refusal);
       }
       turn_away(session.caller, session.id, session.refusal);
     }
@@ -250,7 +259,7 @@ void Sessions::attend(Time now, Session& session) {
   pursue(now, session);
   if (now >= session.status_at) send_status(now, session);
   agenda_.put(session, std::min({session.stage == Stage::kRefused ? now : session.status_at,
-                                 expires, session.request ? session.controls.open_at() : kNever}));
+                                 expires, session.request_due()}));
 }
 
 }  // namespace kvod::access

@@ -27,6 +27,7 @@ class Sessions {
   // From a box whose own node is out of touch with the store.
   void check_in(Time now, const auth::Caller& caller, const wire::Want& want);
   void leave(Time now, const auth::Caller& caller, const wire::Leave& leave);
+  void count(Time now, const auth::Caller& caller, const wire::HarmReport& report);
 
   // From policy and the sender, which they do not re-enter.
   void granted(Time now, ViewerId viewer, std::uint32_t command);

@@ -53,7 +53,9 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
   if (std::holds_alternative<AdmissionControl::SendElsewhere>(decision)) {
     turn_away(caller, want.session(), std::nullopt);
   } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {
-    if (!want.homecoming()) scorecard_.note_refusal(now, caller, title.id, *refusal);
+    if (!want.homecoming()) {
+      scorecard_.note_refusal(now, caller, want.session(), title.id, *refusal);
+    }
     turn_away(caller, want.session(), *refusal);
   } else if (const auto* repeat = std::get_if<AdmissionControl::RepeatRefusal>(&decision)) {
     turn_away(caller, want.session(), repeat->refusal);

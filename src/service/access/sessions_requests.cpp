@@ -16,12 +16,16 @@ void Sessions::follow(Time now, Session& session, const wire::Want& want) {
   session.shows_grant = want.ticket() == session.signed_grant;
   note_traits(now, session, traits_of(want, usual_memory_ / session.rate));
   session.hub_seen = want.hub_seen();
-  scorecard_.count(session, want);
+  scorecard_.count_start(session, want);
   note_darkness(now, session, want);
   streams_.read_meter(session);
   reporter_.follow(now, session, want);
   if (hold_if_new(session, want) && session.controls.open_at() > now) {
     ++counters_["controls_throttled"];
+  }
+  // Only the newest command's own Wants say what the picture has in hand now.
+  if (session.request && latest_of(want).number() == session.command) {
+    session.request->waits_until = streams_.changeover_at(session, want);
   }
   streams_.follow(now, session, want);
 }
@@ -50,7 +54,7 @@ void Sessions::change_asset(Time now, Session& session, const wire::Want& want) 
 
 void Sessions::pursue(Time now, Session& session) {
   if (!session.request || session.request->is_arrival) return;
-  if (now >= session.controls.open_at()) tell_policy(now, session);
+  if (now >= session.request_due()) tell_policy(now, session);
 }
 
 void Sessions::tell_policy(Time now, Session& session) {
@@ -81,6 +85,7 @@ void Sessions::tell_policy(Time now, Session& session) {
 void Sessions::granted(Time now, ViewerId viewer, std::uint32_t command) {
   Session& session = table_.at(viewer);
   const bool first = std::exchange(session.granted, command) == 0;
+  if (!first) session.granted_at = now;
   session.meter.feed(now, session.mode);
   // The node that the box has left may send to it for a while yet, unless that node is dead.
   const bool orphaned = session.traits.home && is_lost_(now, *session.traits.home);

@@ -57,6 +57,7 @@ void Sessions::send_status(Time now, Session& session) {
   wire::ToBox message;
   wire::Status& status = *message.mutable_status();
   status.set_session(session.id);
+  scorecard_.confirm(session.caller, status);
   status.set_granted(admitted ? session.granted : 0);
   status.set_go_elsewhere(session.sent_away || is_shunned(session) ||
                           (status.granted() < session.command && waits_in_vain(session)));
@@ -81,6 +82,7 @@ void Sessions::turn_away(const auth::Caller& caller, std::uint64_t id,
   wire::ToBox message;
   wire::Status& status = *message.mutable_status();
   status.set_session(id);
+  scorecard_.confirm(caller, status);
   if (why) {
     write_refusal(*why, status);
     status.set_retry_after_ms(static_cast<std::uint32_t>(why->retry_after / 1ms));
