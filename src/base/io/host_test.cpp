@@ -135,8 +135,8 @@ TEST_P(HostSendingTest, HostsThatHaveVanishedCostTheOthersNothing) {
 // this namespace, so they come back as if from outside.
 TEST_P(HostSendingTest, APacketThatWaitsForArpKeepsItsOwnFilm) {
   if (!is_inside()) return;
-  run("sysctl -qw net.ipv4.conf.all.accept_local=1 net.ipv4.conf.all.rp_filter=0 "
-      "net.ipv4.conf.far.rp_filter=0");
+  run("cd /proc/sys/net/ipv4 && echo 1 >conf/all/accept_local && echo 0 >conf/all/rp_filter && "
+      "echo 0 >conf/far/rp_filter && echo 100 >neigh/near/mcast_solicit");
   const BlockPool pool(1 << 20, false, Duration(0));
   Udp node_udp(loop, {.sends_to_many = true, .lends_from = &pool});
   Udp box_udp(loop, {});

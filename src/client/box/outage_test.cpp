@@ -259,14 +259,16 @@ TEST_F(Outage, OfTheStoreKeepsThePlaceOfAViewerWhoQuits) {
 TEST_F(Outage, OfTheStoreKeepsTheLastPlaceAndBookmarkForAResumeThatWaitsForItsEnd) {
   for (std::size_t node = 0; node < nodes.size(); ++node) {
     Home& home = switch_on(0, {}, 3000 * (node + 1));
-    memory().available = false;
+    // A store that is only silent does not tell its nodes when it is back.
+    bool& store_works = node == 0 ? memory().available : store_answers;
+    store_works = false;
     run(20s);
     home.box.bookmark(now);
     const FrameIndex left_at = home.frames.back().second;
     home.box.close(now);
     run(8s);
     const Home& again = switch_on(node, {}, std::nullopt, 3s + node * 170ms);
-    memory().available = true;
+    store_works = true;
     run(4s);
     ASSERT_FALSE(again.frames.empty());
     EXPECT_NEAR(again.frames.front().second, left_at, 1);
