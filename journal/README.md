@@ -142,6 +142,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A slow or dead drive](a-slow-or-dead-drive.md)
 - [A label for each disk](a-label-for-each-disk.md)
 - [What the operator decided is stored](decisions-are-stored.md)
+- [Nothing of a delivery is guessed, or dropped in silence](nothing-of-a-delivery-is-guessed-or-dropped.md)
 
 ## The store
 
@@ -159,6 +160,10 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Saves are ordered by when the viewer acted](saves-by-date.md)
 - [Every answer is the word of two members](store-second-word.md)
 - [What two members cannot know](what-two-members-cannot-know.md)
+- [A copy waits for the third member](a-copy-waits-for-the-third-member.md)
+- [Guards remember the date](guards-remember-the-date.md)
+- [What the store and a container run out of](what-the-store-and-a-container-run-out-of.md)
+- [Six rows that no change of kvod can cure](limits-of-the-store-clocks-and-ingest.md)
 - [A slow member of the store was taken for a stopped one](slow-members-of-the-store.md)
 - [A place for each screen, with its evidence](a-place-for-each-screen.md)
 - [A model of a household's sittings](a-model-of-sittings.md)
