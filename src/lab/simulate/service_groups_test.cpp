@@ -1,6 +1,9 @@
 // Service groups that are offered more than they carry.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <ranges>
 
 #include "lab/history/json_file.h"
 #include "lab/report/assess.h"
@@ -134,6 +137,25 @@ event = [{ at_s = 35, over_s = 3, audience = "a", viewers = 35, control = { kind
     EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
     EXPECT_LT(report.tally.control_ms.max, 15'000) << seed;
   }
+}
+
+// An open bug: a box that has yet to join a shared stream gets copies, which no lease pays for.
+TEST_F(ServiceGroups, ExpectedToFailALargeTitleOpensWithNoStallInOneThatIsNearlyFull) {
+  const bool always = std::ranges::all_of(std::views::iota(1, 33), [](int seed) {
+    const Scratch run;
+    return simulate(parse_scenario(R"(
+duration_s = 130
+cluster = { servers = 3, access_nodes = 2, lanes = 3, server_streams = 600, access_streams = 600, service_groups = [80] }
+catalog = { titles = 2, length_s = 9000, bitrate_kbps = 200, rates = [3, 1] }
+network = { plant = { loss = 0 } }
+audience = [{ name = "neighbors", viewers = 48, service_group = 0, arrive_s = [0, 12], titles = { ranks = [2, 2] }, start = { at_s = [0, 7600] } },
+ { name = "fans", viewers = 8, box_buffer_s = 16, service_group = 0, arrive_s = [16, 24], titles = { ranks = [1, 1] }, start = "beginning", replace = true, quit = { share = 1, mean_after_s = 8 } }]
+)",
+                                   {"seed=" + std::to_string(seed)}),
+                    run.path())
+        .verdict.passed();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always), "always");
 }
 
 TEST_F(ServiceGroups, BlocksOfTheFullBitRateDoNotOverrunASmallOnesQueue) {

@@ -271,7 +271,8 @@ void Lane::obey(Time /*now*/, order::Limits& order) {
 
 void Lane::obey(Time now, order::LimitServiceGroup& order) {
   ServiceGroupLimit& limit = service_groups_.try_emplace(order.id, hop_).first->second;
-  limit.spare.set_rate(now, order.spare);
+  limit.spare = std::move(order.spare);
+  limit.spare->set_rate(now, order.rate);
   limit.longest_train = order.longest_train;
 }
 

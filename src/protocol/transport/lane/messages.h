@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <variant>
 #include <vector>
 
@@ -9,8 +10,11 @@
 #include "protocol/transport/send/hop.h"
 
 // All that passes between a sender's head and its lanes. They share nothing else but blocks, which
-// never change. A message may have crossed the end of what it names, and is then passed over.
+// never change, and service groups' spares. A message may have crossed the end of what it names,
+// and is then passed over.
 namespace kvod::transport {
+
+class SharedSpare;
 
 using LaneIndex = std::uint32_t;
 
@@ -204,7 +208,8 @@ struct Limits {
 };
 struct LimitServiceGroup {
   ServiceGroupId id;
-  Rate spare;  // this lane's part
+  std::shared_ptr<SharedSpare> spare;
+  Rate rate;  // of that
   std::size_t longest_train;
 };
 struct LimitIntake {

@@ -128,7 +128,7 @@ void PrivateFlow::hold_to_service_group(Time now, Bid& bid) {
   const bool is_on_time = request_ == nullptr && play_.clock(now).credit_at() != kNever &&
                           now < backlog_->course().due_at(backlog_->first() + 1) &&
                           bid.shown_at >= now + kThinLead;
-  const Time open_at = is_on_time ? kNever : receiver_.service_group->spare.credit_at();
+  const Time open_at = is_on_time ? kNever : receiver_.service_group->spare->credit_at();
   if (open_at > now) bid = {.again = std::min({bid.again, open_at, now + kLookAgain})};
 }
 
@@ -217,7 +217,7 @@ Trains PrivateFlow::take(const Turn& turn) {
   }
   Trains trains = request_ != nullptr ? requests_.cut(now, *request_, most) : cut_film(now, most);
   if (hop_.to_boxes()) receiver_.line.carry(now, bytes_of(trains));
-  if (group != nullptr && is_from_spare_) group->spare.charge(now, bytes_of(trains));
+  if (group != nullptr && is_from_spare_) group->spare->charge(now, bytes_of(trains));
   if (receiver_.intake && is_from_spare_) receiver_.intake->charge(now, bytes_of(trains));
   return trains;
 }

@@ -38,6 +38,29 @@ TEST(Lanes, ALaneThatHasAllTheLeasesIsNotHeldToAnEqualShare) {
   EXPECT_LE(plant.busiest_second, kViewers + 2);
 }
 
+// The boxes are owed film that no lease pays for. Returns the streams that they were sent.
+double catching_up_in_a_street(ReceiverId boxes, Rate spare) {
+  constexpr Seconds kFor = 10;
+  const ServiceGroup street{.name = "street", .streams = from_streams(80)};
+  Plant plant(100, 0, 600, {3});
+  plant.sender.limit_spare(street, spare);
+  plant.open(1, 1000 * kBlock);
+  for (ReceiverId box = 1; box <= boxes; ++box) {
+    plant.sender.add_receiver(box, {box, 1}, 1, {.service_group = street.id()});
+    plant.ride(1, box, 0, 500);
+  }
+  plant.run(to_duration(kFor));
+  std::size_t blocks = 0;
+  for (const auto& [id, box] : plant.boxes) blocks += box.blocks.size();
+  return static_cast<double>(blocks) * kBlock / kFor;
+}
+
+TEST(Lanes, OneMayUseAllOfAServiceGroupsSpareAndTogetherTheyUseNoMore) {
+  for (const ReceiverId boxes : {1, 6}) {
+    EXPECT_NEAR(catching_up_in_a_street(boxes, from_streams(3)), 3, 0.3) << boxes;
+  }
+}
+
 RC_GTEST_PROP(Lanes, ShareAGroupsRepairAndParityAmongBoxesOnThemAll, (std::uint64_t seed)) {
   Plant plant(100, 20, 600, {3, seed});
   plant.open(1, -0.3);

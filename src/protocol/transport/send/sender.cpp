@@ -117,8 +117,10 @@ void Sender::lease_asks(Time /*now*/, sharing::RiderId rider, Rate rate) {
 }
 
 void Sender::limit_spare(const ServiceGroup& group, Rate spare) {
+  std::shared_ptr<SharedSpare>& shared = spares_[group.id()];
+  if (!shared) shared = std::make_shared<SharedSpare>(hop_);
   lanes_.post_to_all(
-      order::LimitServiceGroup{group.id(), spare / static_cast<double>(lanes_.size()),
+      order::LimitServiceGroup{group.id(), shared, spare,
                                ServiceGroupLimit::longest_train_for(hop_.bytes_at(group.streams))});
 }
 

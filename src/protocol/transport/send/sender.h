@@ -149,6 +149,7 @@ class Sender final : public sharing::Streams {
   bool congested_ = false;
   bool narrow_ = false;
   TimerWheel<Stream> ticks_;
+  absl::node_hash_map<ServiceGroupId, std::shared_ptr<SharedSpare>> spares_;
   absl::node_hash_map<TitleId, Running> by_title_;
   absl::node_hash_map<ReceiverId, Client> clients_;
   absl::node_hash_map<StreamId, Stream> streams_;  // nothing may depend on the order of these
