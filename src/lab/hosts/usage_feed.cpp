@@ -47,11 +47,10 @@ nlohmann::json levels_in(const nlohmann::json& status) {
   const auto at = [&](const char* where) {
     return status.value(nlohmann::json::json_pointer(where), nlohmann::json());
   };
-  return {
-      {"reserved", at("/load/reserved")},
-      {"filling", status.value("/load/filling"_json_pointer, 0.0)},
-      {"groups", at("/shared_streams")},
-      {"room", at(status.contains("load") ? "/load/for_newcomers" : "/policy/free_for_controls")}};
+  return {{"reserved", at("/load/reserved")},
+          {"filling", status.value("/load/filling"_json_pointer, 0.0)},
+          {"groups", at("/shared_streams")},
+          {"room", at(status.contains("load") ? "/load/for_anyone" : "/policy/free_for_controls")}};
 }
 
 void note_levels(history::Usage& usage, const nlohmann::json& levels) {
