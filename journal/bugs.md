@@ -426,6 +426,7 @@ The testers and those who mended the bugs were models. [The page of known issues
 - [Servers that shared a folder deleted every film](bug-servers-on-one-folder.md)
 - [Servers were blamed for a queue before their node](bug-servers-were-blamed-for-a-nodes-queue.md)
 - [A service group was overfilled when it lost multicast, and was slow to start many boxes](bug-service-groups-overfilled-and-slow-to-start.md)
+- [A large title stalled soon after its opening in a busy street](bug-large-title-stalls-in-a-busy-street.md)
 - [Shaka Player skips film on a starved device](bug-shaka-skips-on-a-starved-device.md)
 - [A short cut billed film twice, and lifted the limit on screens](bug-short-cuts-billed-twice.md)
 - [A box's queue of 64 KB overflowed when its node was held up](bug-short-queues-overflow.md)
