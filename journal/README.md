@@ -143,6 +143,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A label for each disk](a-label-for-each-disk.md)
 - [What the operator decided is stored](decisions-are-stored.md)
 - [Nothing of a delivery is guessed, or dropped in silence](nothing-of-a-delivery-is-guessed-or-dropped.md)
+- [A purge asks the nodes for their grants](a-purge-asks-the-nodes-for-their-grants.md)
 
 ## The store
 

@@ -125,6 +125,19 @@ def test_a_purge_waits_for_a_paused_player_that_has_no_session(cluster, tmp_path
     wait_until(lambda: cluster.kvod("titles", "purge", "paused", expect=None).returncode == 0)
 
 
+def test_a_purge_waits_for_a_player_that_has_yet_to_take_film(cluster, tmp_path):
+    cluster.kvod("ingest", make_small_film(tmp_path / "advert.mp4", 9))
+    url = hls_url(cluster, 32, title="advert")
+    player = wait_until(lambda: (tried := Fetcher(url)).status == 200 and tried)
+    player.connection.close()
+    cluster.kvod("titles", "retire", "advert")
+    wait_until(lambda: not cluster.json("sessions", "--title", "advert")["sessions"])
+    assert "subscriber 32" in cluster.kvod("titles", "purge", "advert", expect=1).stderr
+    player.read("0-0.ts")
+    player.get(f"{player.folder}/leave?at=1")
+    wait_until(lambda: cluster.kvod("titles", "purge", "advert", expect=None).returncode == 0)
+
+
 def test_a_purge_takes_one_title_and_never_from_a_viewer(cluster, film, short, tmp_path):
     cluster.kvod("ingest", film, "--name", TITLE)
     cluster.kvod("ingest", short, "--name", "other")

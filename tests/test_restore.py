@@ -7,6 +7,7 @@ import pytest
 from film_checks import ffmpeg, make_small_film, picture_checksums
 from harness import wait_until
 from machines import STREAMING, Machines
+from players import Fetcher, hls_url
 
 KEPT = "id", "name", "retired", "labels", "licence_closes", "poster", "subtitles"
 
@@ -54,6 +55,25 @@ def test_nothing_builds_on_a_lost_catalog(machines, tmp_path):
     machines.kvod("restore", backup)
     assert catalog(machines) == before
     assert machines.json("ingest", film)["work"] == "already there"
+
+
+def test_a_purge_waits_for_a_viewing_that_is_newer_than_the_restored_backup(machines, tmp_path):
+    machines.switch_on("gateway:0")
+    machines.add_film("paused", 90)
+    machines.kvod("backup", tmp_path / "backup")
+    machines.wait_until_healthy()
+    url = hls_url(machines, 31, title="paused")
+    player = wait_until(lambda: (tried := Fetcher(url)).status == 200 and tried)
+    player.read("0-0.ts", "0-1.ts")
+    wait_until(lambda: machines.json("subscriber", "show", 31)["positions"])
+    player.connection.close()
+    wait_until(lambda: not machines.json("sessions", 31)["sessions"])
+    machines.empty_the_store()
+    machines.kvod("restore", tmp_path / "backup")
+    machines.kvod("titles", "retire", "paused")
+    machines.wait_until_healthy()
+    assert "subscriber 31" in machines.kvod("titles", "purge", "paused", expect=1).stderr
+    player.read("0-2.ts")
 
 
 def test_posters_and_subtitles_that_no_backup_has_come_back(machines, tmp_path):

@@ -552,6 +552,18 @@ TEST_F(ViewingBeforeAProtection, IsTheOnlyKindThatLapsesUnderAGoodToken) {
   EXPECT_TRUE(plays(come_back_after_it(open_and_never_play())));
 }
 
+TEST_F(Viewing, ThatIsNewerThanARestoredBackupOutlastsItsLicence) {
+  Home& player = watch(for_a_player(1));
+  play_for(player, 4s);
+  player.box.delivered(25);
+  player.box.close(now, CloseReason::kSuspended);
+  run(1s);
+  set_licensed(false);
+  wait(2min);
+  memory().viewings().clear();
+  EXPECT_TRUE(plays(come_back(player.grants.at(0))));
+}
+
 TEST_F(Viewing, ThatCameBackButNeverPlayedEndsToo) {
   Home& player = watch(for_a_player(0));
   run(1s);

@@ -224,7 +224,7 @@ class AccessService final : public Service {
     Json sessions = Json::array();
     for (const access::SessionView& session : view.sessions) sessions.push_back(describe(session));
     return {{"length_s", title.timeline.length()},
-
+            {"open_grants", title.retired ? Json(view.open_grants) : Json::array()},
             {"rings", rings},
             {"sessions", sessions}};
   }

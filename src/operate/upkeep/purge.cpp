@@ -48,16 +48,24 @@ std::vector<cluster::Node> running_unlisted(const cluster::Cluster& cluster,
   return possibly_running(nodes);
 }
 
-// Empty if there is none.
+std::string may_come_back(SubscriberId subscriber) {
+  return fmt::format(
+      "subscriber {} is still watching it, or may come back to it within {} hours of its "
+      "retirement",
+      raw(subscriber), auth::Grant::kLasts.count());
+}
+
+// Empty if the directory and the nodes know of none.
 std::string reason_to_keep(const Title& title, const Directory& directory,
                            const std::vector<cluster::Node>& nodes,
-                           const cluster::AdminClient& admin) {
+                           const cluster::AdminClient& admin, store::Subscribers& subscribers) {
   const Title* successor = directory.find_by_viewings(title.viewings_id());
   if (successor != nullptr && !successor->retired && directory.lacks_an_asset_of(*successor) &&
       !directory.copies_of(title.id).empty()) {
     return "the title that replaced it is lost, so its own copies are the last of the film";
   }
   std::size_t viewers = 0;
+  std::vector<store::ScreensGrant> held;
   // A node that is cut from the store may know it by an earlier name.
   for (const TitleId asset : title.assets_of_edition()) {
     const std::string id = media::to_hex(asset);
@@ -71,9 +79,14 @@ std::string reason_to_keep(const Title& title, const Directory& directory,
       viewers +=
           std::ranges::count_if(answer.value("sessions", Json::array()),
                                 [&](const Json& session) { return session["title_id"] == id; });
+      for (const Json& grant : answer.value("open_grants", Json::array())) {
+        held.push_back(grant.get<store::ScreensGrant>());
+      }
     }
   }
-  return viewers == 0 ? "" : fmt::format("viewers are still watching it ({})", viewers);
+  if (viewers > 0) return fmt::format("viewers are still watching it ({})", viewers);
+  const std::optional<SubscriberId> absent = subscribers.find_viewer_among(held, title);
+  return absent ? may_come_back(*absent) : "";
 }
 
 }  // namespace
@@ -106,9 +119,9 @@ bool NeedOfTitles::is_still_needed(const Title& title) {
   std::ranges::move(running_unlisted(cluster_, directory), std::back_inserter(nodes));
   const cluster::AdminClient admin(cluster::load_keys(cluster_));
   std::erase_if(viewers_, [&](const auto& each) { return directory.find(each.first) == nullptr; });
-  if (!reason_to_keep(title, directory, nodes, admin).empty()) return true;
-  const auto found = store::Subscribers(cluster::store_config(cluster_))
-                         .find_viewers({&title}, viewers_[title.id]);
+  store::Subscribers subscribers(cluster::store_config(cluster_));
+  if (!reason_to_keep(title, directory, nodes, admin, subscribers).empty()) return true;
+  const auto found = subscribers.find_viewers({&title}, viewers_[title.id]);
   if (found.empty()) return false;
   viewers_[title.id] = found.at(title.id);
   return true;
@@ -122,6 +135,7 @@ Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& n
   if (!force) {
     std::ranges::move(running_unlisted(cluster, directory), std::back_inserter(nodes));
   }
+  store::Subscribers subscribers(cluster::store_config(cluster));
   Purge done;
   const auto keep = [&](const Title& title, const std::string& reason) {
     done.refusals.push_back(
@@ -129,16 +143,15 @@ Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& n
   };
   std::vector<const Title*> unwatched;
   for (const Title* title : find_retired(directory, name)) {
-    const std::string reason = force ? "" : reason_to_keep(*title, directory, nodes, admin);
+    const std::string reason =
+        force ? "" : reason_to_keep(*title, directory, nodes, admin, subscribers);
     reason.empty() ? unwatched.push_back(title) : keep(*title, reason);
   }
   std::map<TitleId, SubscriberId> absent;
-  if (!force) absent = store::Subscribers(cluster::store_config(cluster)).find_viewers(unwatched);
+  if (!force) absent = subscribers.find_viewers(unwatched);
   for (const Title* title : unwatched) {
     if (const auto viewer = absent.find(title->id); viewer != absent.end()) {
-      keep(*title, fmt::format("subscriber {} is still watching it, or may come back to it within "
-                               "{} hours of its retirement",
-                               raw(viewer->second), auth::Grant::kLasts.count()));
+      keep(*title, may_come_back(viewer->second));
     } else {
       catalog.purge(*title);
       done.erased.push_back(*title);

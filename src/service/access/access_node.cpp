@@ -212,6 +212,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   const Directory& directory() const { return directory_; }
   const SessionTable& sessions() const { return sessions_.table(); }
   sharing::AccessPolicy& policy() { return policy_; }
+  OpenGrants& open_grants() { return reporter_.open_grants(); }
 
  private:
   void mount_flash(const Config& config) {
@@ -484,7 +485,8 @@ std::vector<std::pair<TitleId, std::size_t>> AccessNode::top_titles(std::size_t 
 }
 
 TitleView AccessNode::view_of(TitleId title, Time now) const {
-  TitleView view{state_->policy().rings(title, Track::kPlay, now), {}};
+  TitleView view{
+      state_->policy().rings(title, Track::kPlay, now), {}, state_->open_grants().of(title)};
   for (const ViewerId viewer : state_->policy().viewers_of(title)) {
     if (const auto session = state_->view_of(state_->sessions().find(viewer), now)) {
       view.sessions.push_back(*session);

@@ -13,6 +13,7 @@
 #include "service/access/box_figures.h"
 #include "service/flash/tier.h"
 #include "service/sharing/access_policy.h"
+#include "service/store/screens_grant.h"
 #include "service/store/session_store.h"
 #include "service/store/store_config.h"
 
@@ -97,6 +98,7 @@ struct SessionView {
 struct TitleView {
   std::vector<sharing::RingView> rings;
   std::vector<SessionView> sessions;
+  std::vector<store::ScreensGrant> open_grants;
 };
 
 // A neighborhood's access node: the boxes' sessions, the synch buffer, and the streams out of it.

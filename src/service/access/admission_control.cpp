@@ -217,7 +217,7 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
         queries_.erase(screen);
         return;
       }
-      if (reply == Reply::kWhole && shown &&
+      if (reply == Reply::kWhole && shown && !open_grants_.has_saved(screen, *shown) &&
           has_lapsed_unplayed(*shown, found, boxes_.date(then))) {
         found = to_stored(*shown, store::SessionEnd::kQuit);
       }

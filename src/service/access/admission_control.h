@@ -8,6 +8,7 @@
 #include "service/access/boxes.h"
 #include "service/access/grant_lookup.h"
 #include "service/access/grants.h"
+#include "service/access/open_grants.h"
 #include "service/access/registry_client.h"
 #include "service/access/session.h"
 #include "service/access/waiting_room.h"
@@ -68,11 +69,13 @@ class AdmissionControl {
   };
 
   AdmissionControl(const Directory& directory, const Boxes& boxes, RegistryClient& registry,
-                   store::SessionStore& store, transport::Counters& counters)
+                   store::SessionStore& store, const OpenGrants& open_grants,
+                   transport::Counters& counters)
       : directory_(directory),
         boxes_(boxes),
         registry_(registry),
         store_(store),
+        open_grants_(open_grants),
         counters_(counters) {}
 
   // For a Want that no session here answers to. `live` is the screen's other session, if any.
@@ -164,6 +167,7 @@ class AdmissionControl {
   const Boxes& boxes_;
   RegistryClient& registry_;
   store::SessionStore& store_;
+  const OpenGrants& open_grants_;
   transport::Counters& counters_;
   GrantLookup lookup_{store_, registry_};
   absl::flat_hash_map<ScreenId, Past> past_;

@@ -241,6 +241,7 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request,
   store::Save save = read_save(request, claim.subscriber, claim.screen(), *title, *date);
   if (is_past_the_end) save.frame = extent.last() - title->place_shift;
   if (admitted) save.grant = to_stored(*grant, end_of_grant(request));
+  if (save.grant) reporter_.open_grants().note(*date, claim.screen_id(), *save.grant);
   save.is_relayed = !plays_here && !request.closing();
   const bool unattended = request.unattended();
   if (admitted) late_saves_.sent(now, save);

@@ -114,7 +114,6 @@ std::optional<Refusal> end_of(const auth::Grant& shown, const store::StoredGrant
 
 bool has_lapsed_unplayed(const auth::Grant& shown, const std::optional<store::StoredGrant>& stored,
                          store::Date date) {
-  constexpr std::chrono::minutes kTimeToBegin{1};
   // A player that restarts takes over what is left of its screen's grant, under another number.
   if (stored && stored->is_open() && stored->ends == shown.ends) return false;
   const bool is_unknown =

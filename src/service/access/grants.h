@@ -10,6 +10,9 @@
 // Which grant a session that is new to a node goes on under. These functions ask nobody.
 namespace kvod::access {
 
+// A viewing that takes no film has no claim for longer.
+inline constexpr std::chrono::minutes kTimeToBegin{1};
+
 // All that a node has learned about the grant of a screen that wants a title.
 struct GrantEvidence {
   std::optional<auth::Grant> verified;       // what the Want shows, if its signature holds

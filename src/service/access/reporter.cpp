@@ -128,6 +128,11 @@ void Reporter::follow(Time now, Session& session, const wire::Want& want) const 
 }
 
 void Reporter::keep_up(Time now, Session& session) {
+  if (session.stage == Stage::kAdmitted && !session.reported) {
+    store::StoredGrant unplayed = to_stored(session.grant, SessionEnd::kNotYet);
+    unplayed.ends = std::min(unplayed.ends, unplayed.session_began + kTimeToBegin);
+    open_grants_.note(boxes_.date(now), session.caller.claim.screen_id(), unplayed);
+  }
   if (session.stage != Stage::kAdmitted || now < session.on_trial_until) return;
   if (session.reported) answer_roll_call(now, session.report, session.answered_with);
   if (now < session.report_at) return;

@@ -6,6 +6,7 @@
 #include "service/access/boxes.h"
 #include "service/access/guessed_dates.h"
 #include "service/access/late_grants.h"
+#include "service/access/open_grants.h"
 #include "service/access/session.h"
 
 namespace kvod::access {
@@ -50,6 +51,7 @@ class Reporter {
   void advance(Time now);  // needs no deadline: a node wakes for each beacon
   // Whether the store has all reports that end a session, or is out of reach.
   bool is_settled() const;
+  OpenGrants& open_grants() { return open_grants_; }
 
  private:
   // A session that this node stands in for.
@@ -88,6 +90,7 @@ class Reporter {
   transport::Counters& counters_;
   GuessedDates guessed_;
   LateGrants late_grants_;
+  OpenGrants open_grants_;
   Queue unanswered_;
   std::uint64_t sent_ = 0;
   std::map<std::uint64_t, Time> in_flight_;  // when each was sent, by its number

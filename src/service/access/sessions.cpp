@@ -38,7 +38,7 @@ Sessions::Sessions(const Config& config, const Directory& directory, Boxes& boxe
       usual_memory_(from_stream_seconds(config.box_buffer)),
       bitrate_kbps_(config.bitrate_kbps),
       service_groups_(config.service_groups),
-      admission_(directory, boxes, registry, store, counters),
+      admission_(directory, boxes, registry, store, reporter.open_grants(), counters),
       entitlement_(directory, store, boxes, admission_),
       streams_(policy, sender, config.seed),
       standbys_(directory, config.id),

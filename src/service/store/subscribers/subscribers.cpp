@@ -50,7 +50,8 @@ bool is_open_for(const Title& edition, const StoredGrant& grant, Date now) {
          (grant.edition == edition.id || grant.edition == TitleId{});
 }
 
-bool may_go_on(Client& client, SubscriberId subscriber, const Title& edition, Date now) {
+bool has_open_grant(Client& client, SubscriberId subscriber, const Title& edition, Date now,
+                    const ScreensGrant* held = nullptr) {
   const StopList stop_list{.orders = {{subscriber, read_orders(client, subscriber)}}};
   std::vector<Position> positions;
   std::map<std::uint8_t, StoredGrant> grants;
@@ -60,10 +61,15 @@ bool may_go_on(Client& client, SubscriberId subscriber, const Title& edition, Da
     positions.push_back({TitleId{keys::id_in(key)}, record.places});
     if (positions.back().title == edition.viewings_id()) grants = record.grants;
   }
+  if (held != nullptr) {
+    StoredGrant& stored = grants[held->screen.second];
+    if (stored.session_began < held->grant.session_began) stored = held->grant;
+  }
   return std::ranges::any_of(grants, [&](const auto& entry) {
     const auto& [screen, grant] = entry;
     return is_open_for(edition, grant, now) &&
-           !stop_list.has_revoked(subscriber, grant.ends - auth::Grant::kLasts) &&
+           !stop_list.has_revoked(subscriber,
+                                  std::max(grant.opened, grant.ends - auth::Grant::kLasts)) &&
            !has_gone_on(screen, edition.viewings_id(), grant.session_began, positions);
   });
 }
@@ -126,7 +132,7 @@ std::map<TitleId, SubscriberId> Subscribers::find_viewers(std::vector<const Titl
         };
         const SubscriberId subscriber = keys::subscriber_in(key);
         return std::ranges::any_of(decode_at(key, value, decode_viewing).grants, is_open) &&
-               may_go_on(*client_, subscriber, *edition, now) &&
+               has_open_grant(*client_, subscriber, *edition, now) &&
                viewers.emplace(edition->id, subscriber).second;
       });
     }
@@ -136,6 +142,17 @@ std::map<TitleId, SubscriberId> Subscribers::find_viewers(std::vector<const Titl
     search(keys::slice((keys::slice_of(likely) + step) % keys::kSlices));
   }
   return viewers;
+}
+
+std::optional<SubscriberId> Subscribers::find_viewer_among(const std::vector<ScreensGrant>& held,
+                                                           const Title& edition) {
+  if (held.empty()) return std::nullopt;
+  const Date now = agreed_date(config_);
+  const auto found = std::ranges::find_if(held, [&](const ScreensGrant& one) {
+    return is_open_for(edition, one.grant, now) &&
+           has_open_grant(*client_, one.screen.first, edition, now, &one);
+  });
+  return found == held.end() ? std::nullopt : std::optional(found->screen.first);
 }
 
 void Subscribers::block(SubscriberId subscriber) {

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/core/title.h"
+#include "service/store/screens_grant.h"
 #include "service/store/store_config.h"
 #include "service/store/subscribers/forgetting.h"
 #include "service/store/viewing_record.h"
@@ -36,6 +37,10 @@ class Subscribers {
   // unless it finds one for each.
   std::map<TitleId, SubscriberId> find_viewers(std::vector<const Title*> editions,
                                                SubscriberId likely = {});
+  // The same, among grants that access nodes hold open. The store's word counts instead where it
+  // has that session, or a later one.
+  std::optional<SubscriberId> find_viewer_among(const std::vector<ScreensGrant>& held,
+                                                const Title& edition);
   void block(SubscriberId subscriber);
   void unblock(SubscriberId subscriber);
   // Ends their sessions, and erases all but the orders.
