@@ -126,6 +126,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [RTSP goes by TCP, on the film's own clock](rtsp-by-tcp.md)
 - [One session class for every player](one-session-for-every-player.md)
 - [The page does what its viewer meant](the-page-does-what-its-viewer-meant.md)
+- [Only a viewer's own act is a key](only-a-viewers-act-is-a-key.md)
 - [Play that nobody may be watching](play-that-nobody-may-be-watching.md)
 
 ## Ingest, copies and flash

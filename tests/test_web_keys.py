@@ -42,7 +42,7 @@ def list_only(cluster, page, subscriber, title, *flags):
     page.visit(f"/#token={token(cluster, subscriber, '--film', title, *flags)}")
     # The gateway hears of a new film a moment after the command.
     wait_until(lambda: page.all("#films li")
-               or page.one("#empty").is_displayed() and page.driver.refresh())
+               or page.all("#empty:not([hidden])") and page.driver.refresh())
 
 
 def play(cluster, page, subscriber, title, *flags):
@@ -205,7 +205,7 @@ def test_a_seek_to_the_start_of_an_ended_film_is_not_shifted(cluster, page, subs
     page.seek(0)
     wait_until(lambda: page.text("#clock")[0].endswith("/ 0:01:03"))
     page.one("#player[data-state=playing]")
-    assert "from 0:00:00" in page.text("#notices .admitted")[0]
+    assert wait_until(page.position) < 30 * FPS
 
 
 def test_the_page_and_the_console_work_behind_a_proxy_with_a_prefix(tmp_path):
@@ -216,7 +216,7 @@ def test_the_page_and_the_console_work_behind_a_proxy_with_a_prefix(tmp_path):
             cluster.kvod("ingest", make_small_film(tmp_path / f"{title}.mp4", seconds), *flags)
             play(cluster, page, seconds, title)
             page.one(".brand").click()
-            wait_until(page.one("#films li").is_displayed)
+            wait_until(lambda: page.text("#unfinished h2") == [title])
         page.one("nav a:last-child").click()
         wait_until(page.one("#password").is_displayed)
         page.one("#password").send_keys(token(cluster, "--admin"), Keys.ENTER)
