@@ -44,9 +44,7 @@ It takes the least of a minute's samples, since a recorder that was held up has 
 
 **Left.**
 
-- A block is one recorder's work. If each has a different part of the same half second, the smaller part is lost.
-- A recorder that is back with an empty folder is believed. Nothing marks its disk, as a server's is marked.
-- A backlog of over 512 MB of pictures is cut in memory, though the spool may have up to twice that. It takes two servers away for 11 minutes at 6 Mbit/s.
+- [Three cases of several faults](what-a-recorder-cannot-know.md#what-a-mend-does-not-reach) still lose pictures.
 - If the clock jumps within a gap, the mend and the live edition may place the new clock up to a block apart.
 
 **Tests.** `Trail.*` runs real cutters, trails, bids and a log in virtual time, on 24 seeds of paths, dropouts and absences; 40 were run once. `Duty.*` has the accounts. On real processes: `test_a_dropout_on_the_shorter_of_two_paths_costs_no_picture` and `test_a_title_with_a_gap_waits_for_each_recorders_disk_and_says_what_it_lacks`.

@@ -1,6 +1,6 @@
 # What a recorder cannot know
 
-Two known issues have no cure that we can see. An engineer (a model) wrote these arguments from the code, and ran nothing for them but the two tests that are named.
+These known issues take more faults than are promised, and for the first two we see no cure. An engineer (a model) wrote the arguments from the code, and ran nothing for them but the tests that are named.
 
 ## A wrong clock, with no store member in reach
 
@@ -25,3 +25,13 @@ Two known issues have no cure that we can see. An engineer (a model) wrote these
 **Nothing can tell.** The two that answer have the very bytes, and say the very things, that they would after a plain restart with the block never chosen. Only the third knows. To wait for it without limit would halt every recording in which one server restarts beside one that is dead, which takes two failures and not four. [A vote needs a seat](a-vote-needs-a-seat.md) has the options.
 
 **What is bounded.** A recorder that has restarted waits two minutes for the third. Since [mends](a-gap-is-mended.md), the ordinary edition asks every voter about each flawed block, and takes the fullest. So if the third is back by then, and still a voter, a slate that was chosen second does not replace its pictures.
+
+## What a mend does not reach
+
+Each of these could be cured, and none was tried.
+
+| Case | Faults that it takes | A cure |
+|---|---|---|
+| Each recorder has another part of one block, and one of them is away. As many pictures as the smaller part has are lost: `Trail.ExpectedToFail*` | A dropout on each path, within half a second | Decode both chunks, and encode a third |
+| A recorder is back with an empty folder, since its disk is not mounted, and says that it has nothing | What made the gap, which is two faults if it is a backlog, and then a reboot without the disk | Note in the order that it has a spool, and treat one that lacks it as away |
+| A backlog of over 512 MB of pictures is cut in memory, though the spool may have up to twice that | Two servers away for 11 minutes at 6 Mbit/s | Let the cutter read the spool as it goes |

@@ -3,6 +3,8 @@
 
 #include "film/capture/trail.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "film/capture/splicer.h"
 #include "film/capture/test_feed.h"
 #include "film/recording/test_voter.h"
@@ -202,6 +204,19 @@ TEST(PathMeter, TakesAFilmThatIsSentAgainForNoLongerPath) {
     meter.note_heard(7, to_date(kBegins + 20), to_date(kBegins + listening_from));
     EXPECT_NEAR(meter.delay(), listening_from < 0 ? 20 : 0, 0.01);
   }
+}
+
+TEST(Trail, ExpectedToFailABlockOfWhichEachHeardAnotherPartHasBoth) {
+  const Feed feed = make_feed(35, steady_clock, {.grainy = true});
+  Studio studio({{.lost_from = 101, .lost_until = 140},
+                 {.lost_from = 70, .lost_until = 105, .away_until = 60}},
+                feed);
+  const std::vector<int> shown = studio.finished();
+  const auto lacks = [&](int number) { return std::ranges::count(shown, number) == 0; };
+  const std::ptrdiff_t lost = std::ranges::count_if(numbers(105, kPictures), lacks);
+  EXPECT_THAT(shown, testing::IsSupersetOf(numbers(0, 100)));
+  EXPECT_LE(lost, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
 // The dropouts are a group apart, since a block is the work of one recorder.
