@@ -22,6 +22,8 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Storms](storms.md)
 - [Start-over: titles that grow, and recording them](start-over.md)
 - [The recorder that hears most writes](whoever-hears-most-writes.md)
+- [A gap is mended, and no wait gives a picture up](a-gap-is-mended.md)
+- [What a recorder cannot know](what-a-recorder-cannot-know.md)
 - [An order never goes back](an-order-never-goes-back.md)
 - [A vote needs a seat](a-vote-needs-a-seat.md)
 - [An end is believed only as a recorded fact](an-end-is-a-recorded-fact.md)
