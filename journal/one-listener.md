@@ -49,5 +49,7 @@ So copies of film cost 3 to 12% more, probably for the copy that Asio's TLS make
 
 The gateway asks one node every 2 s. If that fails it asks all of its hub at once, so it fails only when none would serve: within 2 s if the nodes' machines are up, and about 6 s if they are silent.
 A full gateway stays healthy, since it still serves those who have a grant.
+`kvod status` took any failure of `/health` for a gateway that does not answer, which at first hid its troubles whenever its hub was out of reach. Two older tests showed that.
+It now goes by the catalog and the troubles alone. So it names a gateway whose own path is cut only once a player has tried it, while `/health` and `kvod_healthy` show that at once.
 
 **Tests.** `Server.*`, `HubWatch.*` and `tests/test_ports.py`.

@@ -52,6 +52,7 @@ def test_a_gateways_health_fails_while_its_hub_cannot_serve(tmp_path):
         machines.switch_off(*hub, *MEMBERS)
         await_health(503)
         assert "no access node" in machines.http("gateway:0", "/health")[1]
+        assert machines.status("gateway:0").get("trouble") != "does not answer"
         machines.switch_on(hub[1])  # one node is enough, even with no store
         await_health(200)
 

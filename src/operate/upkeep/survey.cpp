@@ -92,6 +92,14 @@ Json of_this_release(Json answer) {
   return answer;
 }
 
+// Its /health fails with its hub too, but the hub's own nodes are to be blamed for that.
+Json status_of_gateway(const Node& gateway) {
+  if (!cluster::ask_health(gateway).has_value()) throw Error("does not answer");
+  const Json answer = of_this_release(cluster::ask_troubles(gateway));
+  if (!answer.value("has_catalog", true)) throw Error("waiting for the store");
+  return judged({{"healthy", true}, {"troubles", answer["troubles"]}});
+}
+
 // The operator's machine need not reach a relay, so the nodes that use it are asked.
 Json relay_status(const Node& relay, const std::vector<Json>& nodes) {
   const auto hears_it = [&](const Json& node) {
@@ -229,9 +237,7 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
     if (node.name.role != Role::kGateway) {
       return judged(of_this_release(admin.get(node, "/status", {{"screens", "1"}})));
     }
-    if (!cluster::is_healthy(node)) throw Error("does not answer");
-    return judged({{"healthy", true},
-                   {"troubles", of_this_release(cluster::ask_troubles(node))["troubles"]}});
+    return status_of_gateway(node);
   });
   std::ranges::move(ask_all(cluster.all(Role::kRelay),
                             [&](const Node& relay) { return relay_status(relay, nodes); }),

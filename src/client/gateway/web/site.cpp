@@ -117,6 +117,7 @@ asio::awaitable<Response> route(const std::optional<Url>& url, const Request& re
   }
   if (url->path == "/troubles") {
     const nlohmann::json answer{{"troubles", services.troubles()},
+                                {"has_catalog", services.library.is_loaded()},
                                 {"version", KVOD_VERSION},
                                 {"key_fingerprint", auth::fingerprint(services.keys.get())}};
     co_return say(http::status::ok, answer.dump());
