@@ -22,6 +22,8 @@ On real processes the operator's script now passes, in one run. `Counting.*` has
 
 **Cost.** A table entry for each screen that has suffered in the last ten minutes, and one field in a `Status` until the box has heard it.
 
+The added bytes move simulated times, which turned the evening of seed 880027 to one stall of 47 ms. On 32 other seeds of that evening, 3 break `isolation` with this change and 4 without, with 3,091 stalls against 3,385.
+
 **Limits.** Nodes share no count. So harm is counted twice if a node hears of it, all its answers are lost, and the box then moves. It is not counted if the box loses power first, or `kvod watch` exits first. A released box tells nothing after its close.
 
 ## Refusals

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/simulate/faults.h"
 #include "lab/simulate/simulate.h"
@@ -172,6 +173,12 @@ TEST_P(IntakeThatQueues, IsFoundIfItNarrowsUnderASteadyLoad) {
   play(80, 32, {"duration_s=45"});
   EXPECT_THAT(troubles, testing::Contains("intake_narrow"));
   EXPECT_THAT(troubles, testing::Not(testing::Contains("link_narrow")));
+}
+
+TEST_P(IntakeThatQueues, ExpectedToFailLeavesNoLastingGapsIfItNarrowsUnderASteadyLoad) {
+  play(80, 32, {"duration_s=45"});
+  const auto late_gaps = after.back().gap_frames - after.end()[-3].gap_frames;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_gaps, 0), "late_gaps");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, IntakeThatQueues, testing::Range(1, 5));
