@@ -99,6 +99,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Cheaper simulated boxes](cheaper-boxes.md)
 - [Where Friday's cores go](where-fridays-cores-go.md)
 - [The cost of bytes: why a node is dearer than its model](the-cost-of-bytes.md)
+- [Lent pages come back by the kernel's word](lent-pages.md)
 - [Fewer trains to groups, and beside them](fewer-trains.md)
 - [Film on its way in: a node's reading, a server's blocks, and flash](reading-and-sealing.md)
 
@@ -108,6 +109,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Starting the picture by forecast](starting-by-forecast.md)
 - [When a box moves to another access node](when-a-box-moves.md)
 - [Leaving a node only for better film](leaving-only-for-better-film.md)
+- [What a viewer suffered is counted](what-a-viewer-suffered-is-counted.md)
 
 ## Other players
 
