@@ -29,7 +29,9 @@ Sound and pictures are asked for together, so after a failure two gateways searc
 
 The relay is HTTP in TLS from the cluster key, on the web port. A pass is a credential, so it may not cross a network in the clear. One byte ahead of the handshake marks a peer, which is simpler than choosing a certificate by its server name, and works on a gateway that has no certificate.
 
-**If the gateways cannot reach each other,** they take turns as before, and each logs it. A displaced viewing now keeps what it knew of its player, so film beyond its buffer still proves play, and what it watched elsewhere is not counted here. `watched_s` then errs low.
+**If the gateways cannot reach each other,** they take turns as before, and each logs it. A displaced viewing now keeps what it knew of its player, so film beyond its buffer still proves play, and what it watched elsewhere is not counted here.
+I expected `watched_s` to err low then. Run once with each gateway's peer at a dead port, the limit on screens held, but 46 s were billed as 54: sessions at two nodes overlap until the roll is called.
+So the record now counts no more than the time up to a session's beginning and what that session watched, which gave 50 s. `sent_s` has both sessions' film, since both were sent it.
 
 **Cost.** A relayed segment is sent twice and encrypted once. That was not measured at scale; a balancer that keeps a player at one gateway avoids it. A silent peer adds 1.5 s to the taking up of a viewing.
 
@@ -48,7 +50,7 @@ The viewing now has one named state, and `Viewing::enter` alone changes it. That
 
 **Cost.** A box runs up to 10 s ahead of a player that has stopped asking, and a new session sends that film again, so `sent_s` grows by up to that for each such pause.
 A player with CMCD, no script and no heartbeat that holds over 12 s when it takes the last segment is no longer saved as finished. It stays at its last report, which is the safer mistake.
-An earlier check, `hls-finished-film-stays-unfinished`, has such a player, whose open connection is all that differs from the viewer who left at 22 s. With a heartbeat every 4 s, as hls.js sends, it finishes.
+An earlier check, `hls-finished-film-stays-unfinished`, has such a player, whose open connection is all that differs from the viewer who left at 22 s. A copy of it whose player sends a heartbeat every 4 s, as hls.js does, passes.
 
 ## 3. A viewing has one record
 

@@ -28,8 +28,11 @@ void add_session(SessionReport& sum, const SessionReport& later) {
   sum.received = sent;
   add_if_known(sum.watched = watched, later.watched);
   add_if_known(sum.stalls = stalls, later.stalls);
-  // A gateway that was frozen may count the seconds that its peer did meanwhile.
-  if (sum.watched > age) sum.watched = age;
+  // Gateways that are out of touch may both count the same seconds.
+  if (watched && later.watched) {
+    const std::chrono::milliseconds most = later.name.began - name.began + *later.watched;
+    sum.watched = std::min(*watched + *later.watched, std::max(*watched, most));
+  }
 }
 
 }  // namespace

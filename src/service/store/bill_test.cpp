@@ -58,11 +58,15 @@ TEST(Bill, IsOpenWhileItsLatestSessionIsUnlessItsViewerHasLeft) {
   }
 }
 
-TEST(Bill, HasNoMoreWatchedThanTheViewingLasted) {
+TEST(Bill, CountsOnceWhatTwoSessionsWatchedAtTheSameTime) {
   Bill bill;
   bill.merge(of_session(0, 90s, SessionEnd::kDisplaced));
-  bill.merge(of_session(1, 40s, SessionEnd::kQuit));
+  SessionReport lingers = of_session(1, 40s, SessionEnd::kSuspended);
+  lingers.age += 10s;
+  bill.merge(lingers);
   EXPECT_EQ(bill.total().watched, 100s);
+  bill.merge(of_session(0, 300s, SessionEnd::kDisplaced));
+  EXPECT_EQ(bill.total().watched, 300s);
 }
 
 TEST(Bill, IsNamedAfterAFirstSessionThatNeverPlayed) {
