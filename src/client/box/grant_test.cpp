@@ -330,12 +330,11 @@ TEST_F(Viewing, ThatItsViewerOpensAgainOutlastsALateGoodbye) {
   EXPECT_TRUE(plays(come_back(later)));
 }
 
-TEST_F(Viewing, ExpectedToFailEndsAtAGoodbyeAfterALookThoughTheStoreIsThenSilent) {
+TEST_F(Viewing, EndsAtAGoodbyeAfterALookThoughTheStoreIsThenSilent) {
   const std::string grant = say_goodbye_after(Opening::kReconnect).first;
   set_licensed(false);
   store_answers = false;
-  const bool is_let_in = plays(come_back(grant));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_let_in), "is_let_in");
+  EXPECT_FALSE(plays(come_back(grant)));
 }
 
 // A stop that was slow to be stored dates the end from before the box's picture.

@@ -213,7 +213,9 @@ void Desk::save(Time now, const auth::Caller& caller, const wire::Save& request,
     return boxes_.send(caller, *answer);
   }
   if (end_of_grant(request) != store::SessionEnd::kNotYet) {
-    registry_.tell_closed(claim.screen_id(), title->id, request.session());
+    const bool is_goodbye = admitted && end_of_grant(request) == store::SessionEnd::kQuit;
+    registry_.tell_closed(claim.screen_id(), title->id, request.session(),
+                          is_goodbye ? std::optional(grant->opened) : std::nullopt);
   }
 
   // One that was delayed cannot be told from one of a box whose clock is out. The box sends both
