@@ -3,15 +3,15 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 
 # Suites that wait on the real clock, for sockets, threads or etcd.
-set(real_time_suites io real_store replication)
+set(real_time_suites http io real_store replication)
 # These have so many short cases that each runs as one process.
-set(whole_suites io replication)
+set(whole_suites http io replication)
 set(real_time_launcher ${PROJECT_SOURCE_DIR}/scripts/timed-test)
 
 # The address build runs every unit suite, and the thread build those that start threads.
 set(address_suites ".")
 set(address_end_to_end "^(demo|up)$")
-set(thread_suites "^(history|io|media|real_store|recording|replication)$")
+set(thread_suites "^(history|http|io|media|real_store|recording|replication)$")
 set(thread_end_to_end "^(demo|threads|up)$")
 # Both leave out the store's fault tests, which spend their time in etcd, and over half the swarm.
 string(JOIN ":" sanitized_filter -UnderLoad.* Member.* Disks/* Spread/* OneBadMember.* SwarmDraws.* Hard/*
