@@ -14,4 +14,5 @@ The tester had guessed so. The same street, simulated, stalls on 12 seeds of 13 
 **Test.** `Lanes.OneMayUseAllOfAServiceGroupsSpareAndTogetherTheyUseNoMore`.
 
 **Still open,** as `ServiceGroups.ExpectedToFail*` shows. The stalls that are left come 3 to 4.5 s into the film, and last up to 0.7 s. They were not traced.
+Run once on real processes, 3 of 305 openings stalled, for 0.5 s at most. That is as often as before, when the stalls lasted up to 1.8 s.
 Starts may take four fifths of the spare, which leaves less than such a title's rate. A start that also leased the copies, until its box has joined, would be the thing to try.

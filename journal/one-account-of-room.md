@@ -64,8 +64,8 @@ In virtual time (`RoomIn.*`), each pool holds about 16 viewers, and half or all 
 
 The two are a pool for controls, which a dead node does not keep.
 
-The three cases above were run once each on real processes, on two cores. No rebooted box waited 5 s, and the server's failure left none of 207 dark. Of newcomers, 19, 2 and 1 were let in.
-The 19 is about the dark boxes' leases for repair, which the servers have kept since.
+The three cases above were run twice each on real processes, on two cores. No rebooted box waited 5 s, and the server's failure left none of about 200 dark.
+The second and third let in 2 newcomers and 1. The first let in 19 for 94 dark boxes. I took that for their leases for repair, and had the servers keep those too, but it then let in 17. That was not traced.
 Planned, friday-thin has 69,994 viewers and refuses none. Of 120 fresh evenings of the swarm, from seed 7100001, the old program failed one and the new one none, which is no difference.
 
 ## What failed, and wrong guesses
