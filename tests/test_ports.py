@@ -64,3 +64,12 @@ def test_an_idle_gateway_is_unhealthy_while_its_boxes_path_is_cut(tmp_path):
         wait_until(lambda: cluster.metric("gateway:0", "healthy") == 0)
         cluster.drop(f"ip daddr {{ {nodes} }} meta l4proto tcp")  # as a firewall might
         wait_until(lambda: cluster.metric("gateway:0", "healthy") == 1)
+
+
+def test_a_guard_outlives_a_want_of_descriptors(tmp_path):
+    with Walled(tmp_path) as cluster:
+        guard = cluster.pid("store:0")
+        with cluster.tampering("store:0", "epoll_create1", "error=ENFILE"):
+            wait_until(lambda: not cluster.status("store:0")["healthy"])
+        cluster.wait_until_healthy()
+        assert cluster.pid("store:0") == guard

@@ -155,8 +155,15 @@ class Connection::Channel {
   }
 
  private:
+  // Asio opens descriptors of its own with the first socket, and throws if it cannot.
+  tcp::socket& make_socket() try {
+    return stream_.emplace(io_, *tls_).next_layer();
+  } catch (const boost::system::system_error& error) {
+    fail(error.code().message());
+  }
+
   void connect(Limit& deadline) {
-    tcp::socket& socket = stream_.emplace(io_, *tls_).next_layer();
+    tcp::socket& socket = make_socket();
     boost::system::error_code error;
     if (socket.open(tcp::v4(), error) || socket.set_option(tcp::no_delay(true), error) ||
         (source_ip_ != 0 && socket.bind({asio::ip::address_v4(source_ip_), 0}, error))) {
