@@ -6,9 +6,11 @@ import pytest
 
 from film_checks import ffmpeg, make_small_film, picture_checksums
 from harness import wait_until
-from machines import STREAMING, Machines
+from machines import MEMBERS, STREAMING, Machines
 from players import Fetcher, hls_url
+from walled import Walled
 
+HUB = ["access:0", "access:1"]
 KEPT = "id", "name", "retired", "labels", "licence_closes", "poster", "subtitles"
 
 
@@ -74,6 +76,36 @@ def test_a_purge_waits_for_a_viewing_that_is_newer_than_the_restored_backup(mach
     machines.wait_until_healthy()
     assert "subscriber 31" in machines.kvod("titles", "purge", "paused", expect=1).stderr
     player.read("0-2.ts")
+
+
+def test_a_purge_waits_for_a_grant_at_a_node_that_missed_the_retirement(tmp_path):
+    with Walled(tmp_path) as cluster:
+        def addresses(nodes):
+            return "{ " + ", ".join(map(cluster.ip, nodes)) + " }"
+
+        cluster.kvod("ingest", make_small_film(tmp_path / "advert.mp4", 9))
+        url = hls_url(cluster, 32, title="advert")
+        wait_until(lambda: "#EXTM3U" in cluster.run("curl", "-s", "--noproxy", "*", url))
+        wait_until(lambda: not cluster.json("sessions", 32)["sessions"])
+        cluster.drop(f"ip saddr {addresses(MEMBERS)} ip daddr {addresses(HUB)}")
+        cluster.kvod("titles", "retire", "advert")
+        assert "subscriber 32" in cluster.kvod("titles", "purge", "advert", expect=1).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a node that restarts forgets the grants that the store lacks")
+def test_a_purge_waits_for_a_grant_at_a_node_that_has_restarted(machines):
+    machines.add_film("advert", 9)
+    machines.switch_on("gateway:0")
+    machines.wait_until_healthy()
+    url = hls_url(machines, 32, title="advert")
+    wait_until(lambda: (tried := Fetcher(url)).status == 200 and tried).connection.close()
+    wait_until(lambda: not machines.json("sessions", 32)["sessions"])
+    machines.switch_off(*HUB)
+    machines.switch_on_and_wait(*HUB)
+    machines.kvod("titles", "retire", "advert")
+    if "subscriber 32" not in machines.kvod("titles", "purge", "advert", expect=None).stderr:
+        pytest.fail("the title was not kept for its viewer")
 
 
 def test_posters_and_subtitles_that_no_backup_has_come_back(machines, tmp_path):

@@ -223,10 +223,11 @@ class AccessService final : public Service {
     }
     Json sessions = Json::array();
     for (const access::SessionView& session : view.sessions) sessions.push_back(describe(session));
-    return {{"length_s", title.timeline.length()},
-            {"open_grants", title.retired ? Json(view.open_grants) : Json::array()},
-            {"rings", rings},
-            {"sessions", sessions}};
+    return {{"length_s", title.timeline.length()}, {"rings", rings}, {"sessions", sessions}};
+  }
+
+  Json open_grants(TitleId title, Time now) const override {
+    return node_.view_of(title, now).open_grants;
   }
 
   Json flash() const override {

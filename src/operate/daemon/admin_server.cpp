@@ -126,7 +126,10 @@ void AdminServer::add_service_routes() {
                            id = media::title_from_hex(request.get_param_value("id"))](Time now) {
       if (!id) return view_of(name, now);
       const Title* title = subject_.directory->find(*id);
-      return title == nullptr ? Json::object() : subject_.service->title(*title, now);
+      Json asset = title == nullptr ? Json::object() : subject_.service->title(*title, now);
+      // A purge asks by id, and this node may not have heard of the retirement.
+      asset["open_grants"] = subject_.service->open_grants(*id, now);
+      return asset;
     });
     view.is_null() ? refuse(response, 404, "no title has that name") : reply(response, 200, view);
   });

@@ -41,6 +41,7 @@ class Service {
   // All that is wrong now, whether or not the node can still serve. Asked about once a second.
   virtual Troubles troubles(Time) const { return {}; }
   virtual Json title(const Title& title, Time now) const = 0;
+  virtual Json open_grants(TitleId, Time) const { return Json::array(); }
   virtual Json flash() const { return Json::object(); }
   virtual Json sessions(SubscriberId, Time) const { return Json::array(); }
   virtual std::vector<ScreenId> screens() const { return {}; }
