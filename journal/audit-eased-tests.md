@@ -149,3 +149,30 @@ A model that had written none of them read each test that changed after 6208c133
 - When dash.js pauses by itself, the test seeks to the last frame to look at it.
 - `Duty` no longer asserts that a twin does not wait for blocks. That rests on a condition in `Take`.
 - The spool's test of a multiplex counts timestamps, and does not decode pictures.
+
+## Changes to tests since 22d0cd7b
+
+A model that had written none of them read each one up to 24e8497e, and ran nothing. These were weaker there, worst first.
+
+| Change | What is no longer caught | What would restore it |
+|---|---|---|
+| A refusal for want of a server's time now says "busy", and `check_refusal` judges only "full" | The checker's code is that of 704a9876, but refusals that it failed there now pass unread. One holder's own word is enough. `AServerShortOfTime*` passes by that wording, and does not show that the server lacked time | Judge "busy" too: it is needless unless a node said `lacks_time`, and the kernel's counts agree |
+| `APlayerHasFinishedOnceItHasStayed*` now sends heartbeats | A player with CMCD and none, which holds over 12 s, stays unfinished after it has seen the end. [That was chosen](one-gateway-holds-a-viewing.md), but it is an old bug that is back | Its old body as expected to fail, and a known issue |
+| `OrdersToRecord.AreRestoredAfterTheCatalog*` calls off with `FINAL` | Its old case is today's `UNLESS_HEARD`. That has another mark, which is also the one that 5.0.0 wrote | Run it for both |
+| `test_a_reload_goes_on_with_a_renamed_film_whose_name_another_has_taken` pauses, and presses Play | That a renamed, protected film goes on by itself | Reload with the state of its play, by `Page.reload_with` |
+| `ServiceGroups.ExpectedToFailALargeTitle*`, which is new, needs one failure of any kind in 32 seeds | Its bug getting worse | A count of failures, which may only fall |
+
+These changed with a rule of the product, and are accepted.
+
+| Change | Why |
+|---|---|
+| `hard/boxes-vanish.toml` gives the node 215 s, where it gave 35 | The limit is eased by just the 3 minutes that a hub already kept. `RoomIn.*` bounds them from both sides |
+| Eight masters with no labels now share a tone, and the cinema's order is refused | The old samples fit both orders. The new test wants a refusal, and the right sound after it |
+| `IsNotConfirmedByItsCopyWhereNoChecksum*` accepts no answer | It never passed, and it fails on a wrong answer. It does not ask that the store ever answers again |
+| A test of `Bids`, those of `Duty`'s timed waits, and three that were expected to fail are gone | So are those waits. `Trail.*` demands every picture of the finished title. `RecordingModel` is unchanged, and knows no mends |
+| `HlsViewing` and `PlayersRoom` have no connection; a tab's two records are one; a reload after a purge opens nothing; Forward plays the renamed film | Each asserts the new rule as firmly as the old |
+| The page's model excuses 7 s for screens that begin at once, and 5 s after a look at the household | The first is the manual's. It finds eleven rules that are broken on purpose |
+| Timed tests have cores of their own, and three suites run as one process each | No test has left any build. ThreadSanitizer has one suite more, and one suppression fewer |
+
+The RTSP tests moved word for word, but for one that grew stricter.
+The wait for dash.js's end differs from that of 704a9876 only by accepting its own event. The test then seeks to the last frame, and now always asserts that the played range reaches the end.
