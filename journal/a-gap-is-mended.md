@@ -48,3 +48,5 @@ It takes the least of a minute's samples, since a recorder that was held up has 
 - If the clock jumps within a gap, the mend and the live edition may place the new clock up to a block apart.
 
 **Tests.** `Trail.*` runs real cutters, trails, bids and a log in virtual time, on 24 seeds of paths, dropouts and absences; 40 were run once. `Duty.*` has the accounts. On real processes: `test_a_dropout_on_the_shorter_of_two_paths_costs_no_picture` and `test_a_title_with_a_gap_waits_for_each_recorders_disk_and_says_what_it_lacks`.
+
+**One test changed.** `test_recorders_go_on_without_a_voter_that_has_left_the_cluster_file` leaves a recorder dead, and its feed ends before its order. It expected the title to be finished with no word from the operator, which this rule forbids. It now waits until the one recorder has stored every picture, says `disks-gone`, and checks the same pictures.

@@ -34,6 +34,10 @@ def feed(cluster, tmp_path):
 
 def assert_it_becomes_a_whole_film(cluster, seconds=SECONDS):
     cluster.kvod("capture", "stop", TITLE)
+    assert_it_is_a_whole_film(cluster, seconds)
+
+
+def assert_it_is_a_whole_film(cluster, seconds=SECONDS):
     wait_until(lambda: listed(cluster)["state"] == "on view")
     cluster.kvod("export", TITLE, "--output", cluster.folder / "film.ts")
     sent = list(range(seconds * FPS))
@@ -160,7 +164,13 @@ def test_recorders_go_on_without_a_voter_that_has_left_the_cluster_file(cluster,
         wait_until(lambda: frames_stored(cluster) > stored + 4 * FPS)
         cluster.switch_off("recorder:1")
         sender.wait()
-    assert_it_becomes_a_whole_film(cluster)
+    wait_until(lambda: frames_stored(cluster) >= SECONDS * FPS)
+    cluster.kvod("capture", "stop", TITLE)
+    # The feed has ended before its order, and only the operator knows that the other has no more.
+    wait_until(lambda: "the disk of recorder:1" in cluster.kvod("status", "--json",
+                                                                expect=None).stdout)
+    cluster.kvod("capture", "disks-gone", TITLE)
+    assert_it_is_a_whole_film(cluster)
 
 
 def test_a_server_that_has_no_vote_in_a_recording_can_be_removed(cluster, feed):
