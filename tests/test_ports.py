@@ -69,6 +69,10 @@ def test_an_idle_gateway_is_unhealthy_while_its_boxes_path_is_cut(tmp_path):
 def test_a_guard_outlives_a_want_of_descriptors(tmp_path):
     with Walled(tmp_path) as cluster:
         guard = cluster.pid("store:0")
+        # With no descriptors it could neither find its key intact, nor write it anew.
+        with (cluster.folder / "store-0" / "key.pem").open("a") as key:
+            key.write("\n")
+        (cluster.folder / "store-0" / "key.pem.new").mkdir()
         with cluster.tampering("store:0", "epoll_create1", "error=ENFILE"):
             wait_until(lambda: not cluster.status("store:0")["healthy"])
         cluster.wait_until_healthy()

@@ -323,13 +323,23 @@ class Guard {
     return failures;
   }
 
+  // A want of descriptors looks like a stall too, and may pass.
+  void mend_credentials() const {
+    try {
+      folder_.write_credentials();
+    } catch (const Error& failure) {
+      if (disk_is_full()) throw;
+      spdlog::debug("store: cannot mend etcd's credentials yet: {}", failure.what());
+    }
+  }
+
   // Returns when etcd has ended, or is to be stopped.
   void watch(EtcdProcess& etcd, const Pulse& pulse) {
     const Monitor monitor(self_, folder_, roll_call_, damaged_);
     while (etcd.running() && !pulse.is_stuck() && rest(stop_, kPollRunning)) {
       if (alone()) continue;
       roll_call_.announce_stall(pulse.is_stalled());
-      if (pulse.is_stalled()) folder_.write_credentials();
+      if (pulse.is_stalled()) mend_credentials();
       const Roll roll = call_roll();
       last_commit_ = std::max(last_commit_, monitor.last_commit());
       damaged_ |= monitor.found_damage();
