@@ -237,6 +237,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [An eighth audit, of the ten rules](audit-eighth-round.md)
 - [A ninth audit, of the cures for the ten rules](audit-ninth-round.md)
 - [Eased tests, looked at again](audit-eased-tests.md)
+- [Which known issues are limits, and a trial of the ports, the purge and copies](audit-of-the-limits.md)
 - [Leads on the store, the catalog and films](leads-of-the-store-and-films.md)
 - [Leads of the gateway](leads-of-the-gateway.md)
 - [Leads of the box, the households and the operator's tools](leads-of-the-box-and-the-tools.md)

@@ -16,6 +16,10 @@ A node now knows better of a grant that it has saved.
 
 **Cost.** One entry for each open viewing, for up to 12 hours, and a look-up at each save. After a restore, a viewing that moved and then ended can keep a title for those hours.
 
-**What is left.** A node that restarts forgets them, and its peers never knew. So the loss now takes the failure of the viewer's access node too.
+**A second wrong guess** was that only a retired title's grants are of use, which spared the console a long answer. A node that is cut from the store has not heard of the retirement, so it named none, and a tester's purge erased the film.
+Now the question decides: one by id, which only a purge asks, always gets them.
 
-**Tests.** `test_a_purge_waits_for_a_player_that_has_yet_to_take_film`, `test_a_purge_waits_for_a_viewing_that_is_newer_than_the_restored_backup`, `OpenGrants.*`.
+**What is left.** A node that restarts forgets them, and its peers never knew. So the loss now takes the failure of the viewer's access node too.
+The title's servers [witness each admission](witnessing-an-admission.md), so asking them too is the cure to try.
+
+**Tests.** `test_a_purge_waits_for_a_player_that_has_yet_to_take_film`, `test_a_purge_waits_for_a_viewing_that_is_newer_than_the_restored_backup`, `test_a_purge_waits_for_a_grant_at_a_node_*`, `OpenGrants.*`.
