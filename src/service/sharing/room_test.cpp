@@ -1,5 +1,6 @@
 // The room of viewers who may come back, in a hub, in a service group and on the servers.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "service/sharing/test_region.h"
@@ -86,10 +87,26 @@ class RoomIn : public testing::TestWithParam<Pool> {
     }
   }
 
+  void restart(int node) {
+    AccessLimits limits = limits_of(node);
+    limits.restarted = true;
+    region.restart(node, limits);
+  }
+
   void come_back(int node, const std::vector<int>& viewers) {
     for (const int viewer : viewers) {
       EXPECT_TRUE(opens(node, viewer, viewer, Standing::kRebooted)) << viewer;
     }
+  }
+
+  void fail_over(int home, const std::vector<int>& viewers) {
+    region.home = AccessId(home);
+    for (const int viewer : viewers) {
+      region.press(1 - home, viewer, Mode::kPlay, to_seconds(region.now - began) + 22.0 * viewer, 4,
+                   Standing::kAdmitted);
+    }
+    region.run(1s);
+    region.home.reset();
   }
 
   void quit(int node, const std::vector<int>& viewers) {
@@ -138,13 +155,60 @@ TEST_P(RoomIn, IsKeptThoughTheirNodeIsBackBeforeThemAndHasForgottenThem) {
     const std::vector<int> dark = seated_at(0);
     region.kill(0);
     region.run(down);
-    AccessLimits limits = limits_of(0);
-    limits.restarted = true;
-    region.restart(0, limits);
+    restart(0);
     EXPECT_LE(newcomers_let_in(rival_of(0), 20s), kPoolOfANode);
     come_back(0, dark);
     region.run(3s);
   }
+}
+
+TEST_P(RoomIn, IsKeptForSilentBoxesThoughTheirNodeThenFailsAndItsOtherBoxesMove) {
+  fill_hub_of(2);
+  const std::vector<int> all = seated_at(0);
+  const auto half = all.begin() + std::ssize(all) / 2;
+  fall_silent(0, {half, all.end()});
+  region.run(5s);
+  region.kill(0);
+  fail_over(0, {all.begin(), half});
+  EXPECT_LE(newcomers_let_in(rival_of(1), 30s), kPoolOfANode);
+}
+
+TEST_P(RoomIn, IsNotKeptForBoxesThatHadLeftTheirNodeWithoutAWordBeforeItFailed) {
+  fill_hub_of(2);
+  const std::vector<int> guests = seated_at(0);
+  fall_silent(0, guests);
+  fail_over(0, guests);
+  region.run(5s);
+  region.kill(0);
+  region.run(5s);
+  quit(1, guests);
+  EXPECT_GE(newcomers_let_in(rival_of(1), 20s), std::ssize(guests) - 2);
+}
+
+TEST_P(RoomIn, ExpectedToFailIsNotKeptForBoxesThatLeftANodeWhichFailedBeforeItMissedThem) {
+  fill_hub_of(2);
+  const std::vector<int> guests = seated_at(0);
+  fail_over(0, guests);
+  region.kill(0);
+  region.run(5s);
+  quit(1, guests);
+  const int let_in = newcomers_let_in(rival_of(1), 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(let_in, std::ssize(guests) - 2), "let_in");
+}
+
+TEST_P(RoomIn, ExpectedToFailIsKeptForBoxesThatWentDarkWithALoneNodeThatIsBackFirst) {
+  fill_hub_of(1);
+  restart(0);
+  const int let_in = newcomers_let_in(rival_of(0), 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(let_in, kPoolOfANode), "let_in");
+}
+
+TEST_P(RoomIn, ExpectedToFailIsKeptForBoxesThatWentDarkWithAWholeHubThatIsBackFirst) {
+  fill_hub_of(2);
+  restart(0);
+  restart(1);
+  const int let_in = newcomers_let_in(rival_of(0), 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(let_in, kPoolOfANode), "let_in");
 }
 
 TEST_P(RoomIn, IsNotKeptForThoseWhoHaveComeBackAndThenQuit) {

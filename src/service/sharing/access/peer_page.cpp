@@ -42,8 +42,8 @@ void PeerPage<Report>::hear(AccessId peer, std::uint32_t life, const Report& rep
   // Reports that go through different servers can pass each other.
   const Rate its_arrivals = std::max(known.came, report.turnout.came);
   came_to_peers_ += its_arrivals - known.came;
-  known = {life, Contact::kHeard, now, its_arrivals, came()};
   reports_[peer] = report;
+  known = {life, Contact::kHeard, now, its_arrivals, came(), dark()};
 }
 
 template <typename Report>
@@ -74,16 +74,20 @@ void PeerPage<Report>::review(Time now) {
   std::erase_if(losses_, [now](const Loss& loss) { return now >= loss.until; });
 }
 
-// A box that has left a node without a word is absent there, and a guest elsewhere. It is not lost.
+// A box that has left a node without a word is absent there, and a guest elsewhere. It is not dark.
+template <typename Report>
+Rate PeerPage<Report>::dark() const {
+  Rate sum = own_.value().absent - own_.value().guests;
+  for (const auto& [id, report] : reports_) sum += report.turnout.absent - report.turnout.guests;
+  return sum;
+}
+
+// The guests who have come since the peer was last heard are its viewers, and not its absent ones.
 template <typename Report>
 void PeerPage<Report>::note_loss(AccessId id, const Peer& peer) {
   const Report& last = reports_.at(id);
   const Turnout& had = last.turnout;
-  Rate unaccounted = own_.value().absent - own_.value().guests;
-  for (const auto& [other, report] : reports_) {
-    unaccounted += report.turnout.absent - report.turnout.guests;
-  }
-  const Rate viewers = had.present + std::clamp(unaccounted, Rate{}, had.absent);
+  const Rate viewers = had.present + std::clamp(peer.dark_before, Rate{}, had.absent);
   if (viewers <= Rate{}) return;
   const double share = viewers / (had.present + had.absent);
   const Loss loss{.peer = id,

@@ -77,6 +77,7 @@ class PeerPage {
     Time heard_at = Time::min();
     Rate came;         // by its own count, which outlasts its silence
     Rate came_before;  // at all nodes, when it was last heard
+    Rate dark_before;  // likewise
   };
   // The viewers whom one life of a peer had when it was last heard.
   struct Loss {
@@ -90,6 +91,7 @@ class PeerPage {
   };
 
   Rate came() const { return came_to_peers_ + own_.value().came; }
+  Rate dark() const;
   void note_loss(AccessId id, const Peer& peer);
   Contact contact_of(const Loss& loss) const;
   Rate missing_from_restarted() const;

@@ -61,7 +61,7 @@ void Admission::node_up(AccessId node) {
 void Admission::node_down(Time now, AccessId node) {
   const Node gone = std::move(nodes_.extract(node).mapped());
   const auto& [exposure, worth, lacks_a_server, paused, absent, hub] = gone.outlook;
-  lost_.push_back({hub, gone.alone + paused + absent, now});
+  lost_.push_back({hub, gone.alone + paused + absent, absent, now});
   keep_for_absent();
   if (exposure <= Rate{}) return;
   landing_ += exposure;
@@ -92,9 +92,7 @@ bool Admission::hears_hub(AccessId hub) const {
 void Admission::keep_for_absent() {
   Rate streams;
   for (const auto& [id, node] : nodes_) streams += (1 + node.repair_share) * node.outlook.absent;
-  for (const LostNode& lost : lost_) {
-    if (!hears_hub(lost.hub)) streams += lost.streams;
-  }
+  for (const LostNode& lost : lost_) streams += hears_hub(lost.hub) ? lost.absent : lost.streams;
   budget_.keep_for_absent(streams);
 }
 

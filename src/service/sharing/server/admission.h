@@ -57,6 +57,7 @@ class Admission {
   struct LostNode {
     AccessId hub;
     Rate streams;
+    Rate absent;  // the part that it had claimed, which stands until its peers have missed it
     Time since;
   };
   struct Census {
