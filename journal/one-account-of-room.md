@@ -77,6 +77,20 @@ Planned, friday-thin has 69,994 viewers and refuses none. Of 120 fresh evenings 
 - The tests showed one more old fault: a node that heard no opening never ended its absences, and its peer refused newcomers for as long. They now end on time, and the first newcomers after that yield for 3.5 s, as after a restart.
 - I expected runs with no absence to replay as before. They do not: 25 more bytes on a small simulated link move a message by 20 µs, and that turns seeds that are near a limit.
 
+## Found afterwards
+
+Another model ran a full pair, turned off half of one node's boxes, and restarted that node 8 s later. Newcomers took all their room: 14 for 14 dark boxes in a hub, and 17 for 16 on full servers.
+
+| Cause | Cure | Let in |
+|---|---|---|
+| A loss leaves out the absent who are guests elsewhere. Guests were counted when the loss was noted, by which time the node's other boxes had arrived | Count them at the node's last report | 2 in the hub. On the servers 8 in one run, and 3 for 4 in virtual time |
+| A server dropped a node's claim with its link, and the peers take that over 1.5 s later | The claim stands for 3 s | On the servers 2 in one run, and at most 2 in virtual time |
+
+Full servers let a few in with no node lost: 5 for 17. A claim is split evenly among a title's holders, and the freed streams were not, so one server had 3 too few to keep and the others had them to spare.
+That is likely the untraced 17 above. They came out of the pool for controls, and a server's failure afterwards left nobody dark.
+
+With no box dark, as many fitted after a quick restart, two in a row, a pause, and a cut from one server or all.
+
 ## Tests that changed
 
 `hard/boxes-vanish.toml` demanded that a lone node give the places of 120 vanished boxes away within 35 s, which is the third case's cause. It now runs 180 s longer, and demands the same 130 viewers at its end.
@@ -100,6 +114,9 @@ These cases of `test_open_scenarios.py` turned, and were left as they are. Each 
 - A lone node, or a whole hub, that restarts forgets its dark boxes, and the servers then stop keeping their room too. The servers could hand its last report back.
 - A guest that reboots while its home is up keeps no room meanwhile. Its host cannot tell that from a homecoming whose goodbye was lost.
 - A box that comes back at a peer, while its own node is up, is taken off that node's absences only by the sums. So guests who came for other reasons can hide a dark box.
+- Any arrival makes up for a missing viewer. When the peer's own boxes moved twice after a loss, 15 newcomers took the room of 14 dark boxes.
+- A node that is cut from its boxes counts them for 4 s. If it fails meanwhile they have arrived already, and their room is kept twice: 20 viewers then fitted in a pair that takes 38. Before this account, 38 did.
+  Both need arrivals to be told by screen, or at least by the node that they left.
 
 ## Two wrong answers that stay
 

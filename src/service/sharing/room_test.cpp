@@ -196,6 +196,16 @@ TEST_P(RoomIn, ExpectedToFailIsNotKeptForBoxesThatLeftANodeWhichFailedBeforeItMi
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(let_in, std::ssize(guests) - 2), "let_in");
 }
 
+TEST_P(RoomIn, ExpectedToFailIsKeptForBoxesThatWentDarkWithTheirNodeThoughOtherBoxesThenMove) {
+  fill_hub_of(2);
+  restart(0);
+  region.run(5s);
+  fail_over(1, seated_at(1));
+  quit(1, seated_at(1));
+  const int let_in = newcomers_let_in(rival_of(0), 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(let_in, kPoolOfANode), "let_in");
+}
+
 TEST_P(RoomIn, ExpectedToFailIsKeptForBoxesThatWentDarkWithALoneNodeThatIsBackFirst) {
   fill_hub_of(1);
   restart(0);
