@@ -174,11 +174,13 @@ def test_a_reload_goes_on_with_a_renamed_film_whose_name_another_has_taken(clust
         page.one("#films .resume").click()
         assert round(length()) == 12
         page.one("#player[data-state=playing]")
-        page.press("#toggle", "paused")
+        playing = driver.execute_script(
+            "dispatchEvent(new Event('beforeunload')); return history.state")
+        page.press("#toggle", "paused")  # or the film would end meanwhile
         cluster.kvod("titles", "rename", "Almanac", "Annals")
         publish(4)
-        driver.refresh()
-        page.one("#toggle").click()
+        page.reload_with(playing)
+        page.one("#player[data-state=playing]")
         assert round(length()) == 12
 
 

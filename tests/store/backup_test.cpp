@@ -346,15 +346,14 @@ TEST(OrdersToRecord, ArePutBackByRecordersOnlyOnceARestoreFromTheNodesHasWritten
 
 // Recorders act on an order at once. They would record one that was called off, and would take an
 // edition that is not back yet for erased, and then forget its `--keep`.
-TEST(OrdersToRecord, AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalledOff) {
+void restore_an_order_that_was_called_off(capture::Order::CallOff how) {
   const capture::Order order = order_for_the_news();
   RealStore lost(1);
   capture::Orders orders(lost.start_all().config());
   orders.add(order);
   Catalog(lost.config(), kPatience).publish(make_title(1, "A film"));
   back_up(lost.config(), lost.scratch("backup"));
-  orders.amend(order.id(),
-               [](capture::Order& stored) { stored.set_call_off(capture::Order::FINAL); });
+  orders.amend(order.id(), [how](capture::Order& stored) { stored.set_call_off(how); });
 
   RealStore fresh(1);
   Client client(fresh.start_all().config(), kPatience);
@@ -363,8 +362,7 @@ TEST(OrdersToRecord, AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalled
     client.commit({put(mark.key, mark.value)});
   });
   EXPECT_THAT(kvod(fresh, {"restore", lost.scratch("backup")}), HasSubstr("News"));
-  EXPECT_EQ(capture::Orders(fresh.config()).find(order.id()).value().call_off(),
-            capture::Order::FINAL);
+  EXPECT_EQ(capture::Orders(fresh.config()).find(order.id()).value().call_off(), how);
   const std::string key = capture::Orders::key_of(order.id());
   const std::int64_t before = client.read(key).value().revision - 1;
   const auto count_before = [&](std::string_view prefix) {
@@ -374,6 +372,13 @@ TEST(OrdersToRecord, AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalled
   };
   EXPECT_EQ(count_before(keys::kCaptures), 0);
   EXPECT_EQ(count_before(keys::kFilms), 1);
+}
+
+TEST(OrdersToRecord, AreRestoredAfterTheCatalogAndNeverAsWaitingIfTheyWereCalledOff) {
+  for (const auto how : {capture::Order::UNLESS_HEARD, capture::Order::FINAL}) {
+    SCOPED_TRACE(static_cast<int>(how));
+    restore_an_order_that_was_called_off(how);
+  }
 }
 
 }  // namespace

@@ -203,6 +203,12 @@ TEST_F(OneBadMember, IsNotConfirmedByItsCopyWhereNoChecksumShowsTheDamage) {
   } catch (const Unanswered&) {
     SUCCEED() << "nothing shows which of two databases is right";
   }
+
+  // The manual's way out: the suspect starts with an empty folder.
+  store_.stop(0);
+  store_.wipe(0);
+  store_.start(0);
+  EXPECT_EQ(Client(store_.config(), kPatience).read(key_).value().value, note);
 }
 
 TEST_F(OneBadMember, WhoseDiskIsLostWhileAnotherIsACopyMayComeBackEmpty) {

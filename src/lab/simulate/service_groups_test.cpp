@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include <ranges>
-
 #include "lab/history/json_file.h"
 #include "lab/report/assess.h"
 #include "lab/simulate/simulate.h"
@@ -141,9 +139,10 @@ event = [{ at_s = 35, over_s = 3, audience = "a", viewers = 35, control = { kind
 
 // An open bug: a box that has yet to join a shared stream gets copies, which no lease pays for.
 TEST_F(ServiceGroups, ExpectedToFailALargeTitleOpensWithNoStallInOneThatIsNearlyFull) {
-  const bool always = std::ranges::all_of(std::views::iota(1, 33), [](int seed) {
+  bool always = true;
+  for (int seed = 1; seed <= 32 && always; ++seed) {
     const Scratch run;
-    return simulate(parse_scenario(R"(
+    report = simulate(parse_scenario(R"(
 duration_s = 130
 cluster = { servers = 3, access_nodes = 2, lanes = 3, server_streams = 600, access_streams = 600, service_groups = [80] }
 catalog = { titles = 2, length_s = 9000, bitrate_kbps = 200, rates = [3, 1] }
@@ -151,10 +150,19 @@ network = { plant = { loss = 0 } }
 audience = [{ name = "neighbors", viewers = 48, service_group = 0, arrive_s = [0, 12], titles = { ranks = [2, 2] }, start = { at_s = [0, 7600] } },
  { name = "fans", viewers = 8, box_buffer_s = 16, service_group = 0, arrive_s = [16, 24], titles = { ranks = [1, 1] }, start = "beginning", replace = true, quit = { share = 1, mean_after_s = 8 } }]
 )",
-                                   {"seed=" + std::to_string(seed)}),
-                    run.path())
-        .verdict.passed();
-  });
+                                     {"seed=" + std::to_string(seed)}),
+                      run.path());
+    // Only this bug's own harm is accepted: a stall or a gap in a film's first ten seconds.
+    const Verdict& verdict = report.verdict;
+    SCOPED_TRACE(std::to_string(seed) + ": " + verdict.to_string());
+    EXPECT_EQ(verdict.too_light, "");
+    EXPECT_EQ(verdict.broken(), verdict.examples.size());
+    for (const Violation& violation : verdict.examples) {
+      EXPECT_EQ(violation.promise, Promise::kIsolation);
+      EXPECT_THAT(violation.frame, testing::Optional(testing::Lt(10 * 25)));
+    }
+    always = verdict.passed();
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always), "always");
 }
 
