@@ -162,6 +162,15 @@ A model that had written none of them read each one up to 24e8497e, and ran noth
 | `test_a_reload_goes_on_with_a_renamed_film_whose_name_another_has_taken` pauses, and presses Play | That a renamed, protected film goes on by itself | Reload with the state of its play, by `Page.reload_with` |
 | `ServiceGroups.ExpectedToFailALargeTitle*`, which is new, needs one failure of any kind in 32 seeds | Its bug getting worse | A count of failures, which may only fall |
 
+Four of them have been restored since. The player with no heartbeats has not.
+
+- ["Busy" is judged](bug-refusals-for-want-of-time-seemed-needless.md#busy-is-judged-too) by counts of processor time, and one holder's word no longer refuses a newcomer for whom another has time and room.
+- The restore is run for both kinds of call-off.
+- The renamed film is reloaded with the state of its play, and must play with no click.
+- The large title's first failing seed may break only `isolation`, in a film's first ten seconds. No count is pinned, since seeds turn with a message's size. Seeds showed stalls of up to 1.7 s and a gap of 11 frames, which is worse than was known.
+
+`IsNotConfirmedByItsCopyWhereNoChecksum*`, below, now also requires the right answer once the suspect has started with an empty folder. The manual promises none before that.
+
 These changed with a rule of the product, and are accepted.
 
 | Change | Why |

@@ -51,3 +51,19 @@ The narrowed rule excused less than the first one, but 704a9876 excused nothing 
 **Cured since** by the last option: [such a refusal now says "busy"](one-account-of-room.md#admission-is-a-function), and the scenario keeps every promise. `Shortage.*` shows that a server with time says "full".
 
 `WantOfTime.*` has the first three histories. Four of its six tests fail with the narrowed rule.
+
+## "Busy" is judged too
+
+An [audit](audit-eased-tests.md#changes-to-tests-since-22d0cd7b) found that the new wording hid refusals which 704a9876 had failed. Now each "busy" is judged as "full" is, unless counts of processor time bear it out.
+
+| Choice | Why |
+|---|---|
+| Every holder must have said so, and its own threads must reach 85% with a failed server's part | A server shuts its door at 0.9 of a capacity that it puts at 95% of a thread, which is 85.5%. The withdrawn rule took 70%. With two servers, 43% each is still enough |
+| For access nodes, a whole hub at 85%, with no part for a failure | A history does not say which node refused |
+| What other processes use of shared cores does not count | That let an idle service pass beside a busy store. So a run that fills its machine can break `refusal`, as at 704a9876 |
+| An access node's own door is not judged | It said "busy" at 704a9876 too. The history marks it `at_door`, since only that door says when to retry. Another wording would change a message's size |
+
+So it is not as strict as 704a9876 on every history: a "busy" that the counts bear out passes, where "full" failed.
+
+**A bug of the product.** A node asks every holder, but one "no time" among the answers refused the newcomer at once, though another holder had time and room, and lacked only a start. That newcomer now waits, as it would if all had lacked a start. `Ordering.OneHoldersWantOfTime*` shows it.
+One "full" among the answers still refuses at once. The checker judges that by the links.

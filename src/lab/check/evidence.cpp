@@ -82,9 +82,18 @@ void Evidence::note(const Usage& usage) {
   const double film = std::max(0.0, usage.streams - usage.repair_streams);
   // A stream that fills a scan track counts as one, and sends far less.
   const double filling = std::min(film, usage.filling);
+  const double of_cores =
+      usage.cores == 0 ? 0 : usage.cpu_cores.value_or(0) / static_cast<double>(usage.cores);
   readings[usage.node][static_cast<int>(std::lround(usage.t))] = {
-      film - filling, usage.room,   usage.titles,       usage.streams,
-      filling,        usage.buffer, usage.flash_written};
+      .film = film - filling,
+      .room = usage.room,
+      .titles = usage.titles,
+      .sent = usage.streams,
+      .filling = filling,
+      .buffer = usage.buffer,
+      .flash_written = usage.flash_written,
+      .strain = std::max(usage.busiest_thread, of_cores),
+      .lacks_time = usage.lacks_time};
 }
 
 void Evidence::merge(const Evidence& other) {

@@ -28,6 +28,7 @@ struct Suspicion {
     kIfRoomWasFree,
     kUnlessFull,  // for most of the time
     kIfFarFromFull,
+    kIfTimeWasFree,  // and it was far from full
   };
 
   Test test = Test::kUnlessExcused;
@@ -66,6 +67,9 @@ struct Reading {
   double filling = 0;  // in streams, by a server's own word
   Seconds buffer = 0;
   Seconds flash_written = 0;
+  // The share of the second that its busiest thread ran, or that it filled its cores, if greater.
+  double strain = 0;
+  bool lacks_time = false;  // by its own word
 };
 
 struct Evidence {

@@ -129,13 +129,16 @@ class WantOfTime : public Room, public testing::WithParamInterface<Role> {
     }
   }
 
-  void refuse_a_newcomer() {
-    viewer.note(Open{"film-1", 0})
-        .note(Refused{"the service is full"})
-        .wait(5)
-        .open(0)
-        .play(4)
-        .close();
+  void refuse_a_newcomer(const Refused& refusal = {"the service is full"}) {
+    viewer.note(Open{"film-1", 0}).note(refusal).wait(5).open(0).play(4).close();
+  }
+
+  // Only nodes of the role are so busy.
+  void strain(double cores) {
+    nodes_use(cores);
+    for (Usage& usage : recording.usage) {
+      if (!usage.lacks_time) usage.cpu_cores = usage.busiest_thread = 0.1;
+    }
   }
 };
 
@@ -155,6 +158,50 @@ TEST_P(WantOfTime, DoesNotMakeAnIdleServiceFullBesideBusyNeighbors) {
     others_use(role, cores);
     EXPECT_EQ(broken(), "refusal") << cores;
   }
+}
+
+TEST_P(WantOfTime, MakesAServiceBusyOnlyIfTheCountsBearItOut) {
+  refuse_a_newcomer({"the service is busy"});
+  for (const double cores : {0.1, 0.36, 0.7}) {
+    strain(cores);
+    EXPECT_EQ(broken(), "refusal") << cores;
+  }
+  strain(0.75);
+  EXPECT_EQ(broken(), GetParam() == Role::kServer ? "" : "refusal") << "five do the work of six";
+  strain(0.9);
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_P(WantOfTime, DoesNotMakeAServiceBusyWhileOneNodeHasTime) {
+  refuse_a_newcomer({"the service is busy"});
+  strain(1);
+  for (Usage& usage : recording.usage) {
+    if (usage.node.index == 1) usage.cpu_cores = usage.busiest_thread = 0.1;
+  }
+  EXPECT_THAT(verdict().to_string(), HasSubstr("had time"));
+}
+
+TEST_P(WantOfTime, MakesServersBusyOnlyIfTheySaidSo) {
+  refuse_a_newcomer({"the service is busy"});
+  strain(1);
+  for (Usage& usage : recording.usage) usage.lacks_time = usage.lacks_time && usage.t > 10;
+  EXPECT_EQ(broken(), GetParam() == Role::kServer ? "refusal" : "");
+}
+
+TEST_P(WantOfTime, DoesNotMakeAnIdleServiceBusyBesideBusyNeighbors) {
+  refuse_a_newcomer({"the service is busy"});
+  facts->cores = 12;
+  for (const auto& [role, cores] : {std::pair(Role::kStore, 10.5), std::pair(Role::kBoxes, 11.5)}) {
+    nodes_use(0.1);
+    others_use(role, cores);
+    EXPECT_EQ(broken(), "refusal") << cores;
+  }
+}
+
+TEST_P(WantOfTime, IsNotJudgedAtAnAccessNodesOwnDoor) {
+  refuse_a_newcomer({.reason = "the service is busy", .at_door = true});
+  nodes_use(0.1);
+  EXPECT_EQ(broken(), "");
 }
 
 TEST_P(WantOfTime, ExcusesNoWaitOfAnAdmittedViewer) {

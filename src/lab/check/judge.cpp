@@ -15,6 +15,7 @@ constexpr double kStreamsToStart = 3;
 // As shares of what a cluster may fill. Traffic lags leases, so less than all of it counts as full.
 constexpr double kFull = 0.85;
 constexpr double kFarFromFull = 0.7;
+constexpr int kStrainRemembered = 3;  // seconds: a node goes by its last few
 
 bool contains(const std::vector<int>& numbers, int number) {
   return std::ranges::find(numbers, number) != numbers.end();
@@ -62,6 +63,8 @@ class Judge {
         return needless_wait(suspicion);
       case Suspicion::Test::kIfFarFromFull:
         return needless_refusal(suspicion);
+      case Suspicion::Test::kIfTimeWasFree:
+        return needless_refusal_as_busy(suspicion);
       case Suspicion::Test::kIfNewcomerAdmitted:
         break;
     }
@@ -226,8 +229,9 @@ class Judge {
   }
 
   static Fullness::For who_asks(const Suspicion& suspicion) {
-    return suspicion.test == Suspicion::Test::kIfFarFromFull ? Fullness::For::kNewcomer
-                                                             : Fullness::For::kCommand;
+    const bool was_refused = suspicion.test == Suspicion::Test::kIfFarFromFull ||
+                             suspicion.test == Suspicion::Test::kIfTimeWasFree;
+    return was_refused ? Fullness::For::kNewcomer : Fullness::For::kCommand;
   }
 
   double group_fullness(const Suspicion& suspicion, int second) const {
@@ -274,6 +278,41 @@ class Judge {
     if (most >= kFarFromFull) return std::nullopt;
     return fmt::format(", though no hub and none of its servers were over {:.0f}% full",
                        100 * most);
+  }
+
+  // Only a node's own threads count. What its neighbors use of shared cores excuses nothing.
+  bool lacked_time(NodeName node, const Suspicion& suspicion) const {
+    double strain = 0;
+    bool said_so = false;
+    for (int second = static_cast<int>(suspicion.violation.t) - kStrainRemembered;
+         second <= suspicion.until + 1; ++second) {
+      const Reading* reading = evidence_.reading(node, second);
+      if (reading == nullptr) continue;
+      strain = std::max(strain, reading->strain);
+      said_so |= reading->lacks_time && second + 2 >= suspicion.violation.t;
+    }
+    // An access node says so only once its door is shut, and this newcomer had passed that.
+    if (node.role == Role::kAccess) return strain >= kFull;
+    // A server keeps time for its part of another's streams.
+    const int servers = facts_->cluster.servers;
+    return said_so && strain * servers / std::max(1, servers - 1) >= kFull;
+  }
+
+  // One holder with time is enough for a newcomer. A history does not say which access node
+  // refused, so a whole hub must have lacked time.
+  std::optional<std::string> needless_refusal_as_busy(const Suspicion& suspicion) const {
+    const std::vector<int>* holders = holders_of(suspicion.title);
+    std::optional<std::string> grounds = needless_refusal(suspicion);
+    if (!grounds || holders == nullptr) return grounds;
+    const auto holder = std::ranges::find_if_not(
+        *holders, [&](int server) { return lacked_time({Role::kServer, server}, suspicion); });
+    if (holder == holders->end()) return std::nullopt;
+    std::map<int, bool> hub_had_time;
+    for (int node = 0; node < facts_->cluster.access_nodes; ++node) {
+      hub_had_time[facts_->cluster.hub_of(node)] |= !lacked_time({Role::kAccess, node}, suspicion);
+    }
+    if (!std::ranges::all_of(hub_had_time, [](const auto& hub) { return hub.second; })) return {};
+    return fmt::format("{}, and server:{} had time", *grounds, *holder);
   }
 
   std::optional<std::string> idle_room(const Suspicion& suspicion) const {

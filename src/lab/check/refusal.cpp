@@ -63,6 +63,10 @@ void check_refusal(const Session& session, std::span<const Session> earlier, Fin
   } else if (session.refused && session.refused->reason == "the service is full") {
     findings.suspect(Suspicion::Test::kIfFarFromFull, Promise::kRefusal, session.opened_at,
                      session.ended_at, {}, "a newcomer was told that the service is full");
+  } else if (session.refused && session.refused->reason == "the service is busy" &&
+             !session.refused->at_door) {
+    findings.suspect(Suspicion::Test::kIfTimeWasFree, Promise::kRefusal, session.opened_at,
+                     session.ended_at, {}, "a newcomer was told that the service is busy");
   }
   for (const Request& request : session.requests) check_request(request, findings);
   for (const Stretch& stretch : session.stretches) {

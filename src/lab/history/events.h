@@ -42,6 +42,8 @@ struct Admitted {
 
 struct Refused {
   std::string reason;
+  bool at_door =
+      false;  // of an access node, which asked no server for room, and said when to retry
 };
 
 struct Command {

@@ -32,6 +32,7 @@ TEST_F(History, EveryLineReadsBackAsItWasWritten) {
       Open{"b"},
       Admitted{7, {1, 2}, 3},
       Refused{"full"},
+      Refused{"busy", true},
       Command{4, Command::Kind::kScan, 24, -8},
       Effect{4},
       Frames{24, 0, 3, 1.5, false},

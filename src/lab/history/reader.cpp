@@ -139,7 +139,9 @@ std::optional<Event> read_event(std::string_view name, const Fields& line) {
     return Admitted{line.frame_or_null(), line.list<FrameIndex>("bookmarks"),
                     line.node("node").index};
   }
-  if (name == "refused") return Refused{line.text("reason")};
+  if (name == "refused") {
+    return Refused{line.text("reason"), line.find<bool>("at_door").value_or(false)};
+  }
   if (name == "interrupted") return Interrupted{};
   if (name == "moved") return Moved{line.node("node").index};
   if (name == "close") return Close{line.choice<Close::Reason>("reason", kCloseReasons)};

@@ -47,6 +47,7 @@ class Fields {
   }
   void operator()(const Refused& refused) {
     add(R"("refused","reason":{})", quote(refused.reason));
+    if (refused.at_door) add(R"(,"at_door":true)");
   }
   void operator()(const Command& command) {
     add(R"("command","id":{},"kind":"{}","frame":{},"speed":{})", command.id,

@@ -109,7 +109,8 @@ TEST_F(FiniteCpus, AServerShortOfTimeSaysThatTheServiceIsBusyAndKeepsEveryPromis
       run({"duration_s=30", "cluster.servers=1", "cluster.hub_size=1", "cluster.cpu_speed=0.02",
            "audience.0.viewers=200", "audience.0.arrive_s=[0,28]"});
   EXPECT_GT(after_.back().refusals, 0);
-  EXPECT_THAT(scratch_.history_text(), testing::HasSubstr("the service is busy"));
+  EXPECT_THAT(scratch_.history_text(), testing::HasSubstr(R"("the service is busy"})"))
+      << "those that are marked `at_door` are not judged";
   EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
 }
 

@@ -205,6 +205,7 @@ TEST_F(Overload, AStarvedNodeRefusesNewcomersAndRecoversByItself) {
   run([](Seconds now) { return now > 20 && now < 28 ? 0.3 : 1.0; });
   EXPECT_GT(after_[28].gap_frames, 0) << "it was not starved";
   EXPECT_EQ(after_[28].watching, kAdmitted);
+  EXPECT_NE(scratch_.history_text().find("at_door"), std::string::npos);
   expect_well_from(36);
 }
 

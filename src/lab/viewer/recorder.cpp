@@ -117,7 +117,7 @@ void Recorder::admitted(Time now, const Title& /*title*/, FrameIndex frame,
 }
 
 void Recorder::refused(Time now, std::string_view reason) {
-  note_after_frames(now, history::Refused{std::string(reason)});
+  note_after_frames(now, history::Refused{std::string(reason), retry_at_() > now});
   open_ = false;
   set_watching(false);
   ++stage_.progress.refusals;

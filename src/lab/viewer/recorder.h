@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -19,6 +20,9 @@ class Recorder final : public box::Observer {
 
   // Unless it `verifies`, its box opens no blocks, and the history says so.
   Recorder(Stage& stage, const Visit& visit, const AudienceSpec& audience, bool verifies);
+
+  // The box's `retry_at`. Only an access node's own door sets it, so it shows who has refused.
+  void learn_retries_from(std::function<Time()> retry_at) { retry_at_ = std::move(retry_at); }
 
   void open(Time now, std::optional<FrameIndex> frame);
   void note(Time now, const history::Event& event);
@@ -62,6 +66,7 @@ class Recorder final : public box::Observer {
   bool verifies_;
   // The box chooses the first frame of a live programme, so that line waits for the admission.
   std::optional<std::pair<Time, history::Open> > opening_;
+  std::function<Time()> retry_at_ = [] { return Time{}; };
   bool open_ = false;
   bool watching_ = false;
   News news_ = News::kNone;

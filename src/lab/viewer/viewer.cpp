@@ -66,7 +66,9 @@ struct Rig {
         token(auth::Token::parse(options.token).value()),
         recorder(stage, visit, spec, options.opens_blocks),
         plug(network),
-        box(std::move(options), plug, recorder) {}
+        box(std::move(options), plug, recorder) {
+    recorder.learn_retries_from([this] { return box.retry_at(); });
+  }
 
   history::ViewerNumber viewer;
   auth::Token token;

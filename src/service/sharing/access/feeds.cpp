@@ -182,7 +182,9 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
     Servers::shun(film, feed.server, now + kShunFor);
   }
   if (denied.reason == Reason::kNoTime) servers_.note_lack_of_time(feed.server);
-  feed.met_full_server |= denied.reason == Reason::kFull || denied.reason == Reason::kNoTime;
+  // A holder that has time and room, and lacks only a start, is worth a newcomer's wait.
+  feed.met_full_server |= denied.reason == Reason::kFull ||
+                          (denied.reason == Reason::kNoTime && servers_.spare(film) < film.rate);
   if (feed.state == Feed::State::kGranted && feed.use != Use::kFill) {
     move(film, feed, now);
     return std::nullopt;

@@ -81,5 +81,23 @@ TEST_F(Ordering, ALossyServerIsBetterThanNone) {
               UnorderedElementsAre(0, 1, 2));
 }
 
+TEST_F(Ordering, OneHoldersWantOfTimeTurnsNobodyAwayWhileAnotherHasTimeAndRoom) {
+  bring_up({0, 1, 2});
+  const auto is_turned_away = [this](Rate room_at_the_third) {
+    servers.note(ServerId{2}, {.for_newcomers = room_at_the_third}, now);
+    order(true);
+    for (;;) {
+      const Feed& feed = film.feeds.front();
+      const bool has_time = feed.server == ServerId{2} && room_at_the_third > Rate{};
+      const auto reason = has_time ? Denied::Reason::kBusy : Denied::Reason::kNoTime;
+      if (const auto lost = feeds.denied(film, {feed.id, reason}, now)) {
+        return lost->met_full_server;
+      }
+    }
+  };
+  EXPECT_FALSE(is_turned_away(from_streams(50)));
+  EXPECT_TRUE(is_turned_away(Rate{}));
+}
+
 }  // namespace
 }  // namespace kvod::sharing
