@@ -209,6 +209,7 @@ def test_missing_pictures_are_refused_or_shown_as_missing(bench, name, seconds, 
     held = bench.ingest(film, "--gaps", "mark")
     slates = slates_of(held)
     assert len(slates) == 25 * seconds and 0.28 < sum(slates) / len(slates) < 0.45
+    assert bench.listed()["missing_s"] == pytest.approx(sum(slates) / 25, abs=1 / 25)
     wrong = [at for at, number in enumerate(numbers(held)) if number != at and not slates[at]]
     assert len(wrong) <= (50 if 50 in options else 12), "damage ends at the next key frame"
 

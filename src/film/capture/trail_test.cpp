@@ -151,6 +151,13 @@ class Studio {
   std::deque<Recorder> recorders_;
 };
 
+// Of the pictures that were sent.
+std::vector<int> lacking_in(const std::vector<int>& shown) {
+  std::vector<int> lacking = numbers(0, kPictures);
+  std::erase_if(lacking, [&](int number) { return std::ranges::count(shown, number) > 0; });
+  return lacking;
+}
+
 TEST(Trail, ADropoutOnTheShorterOfTwoPathsCostsNoPicture) {
   for (const Seconds longer_by : {0.0, 1.5, 2.5, 4.0, 9.0}) {
     Studio studio({{.lost_from = 100, .lost_until = 150}, {.delay = longer_by}});
@@ -217,6 +224,25 @@ TEST(Trail, ExpectedToFailABlockOfWhichEachHeardAnotherPartHasBoth) {
   EXPECT_THAT(shown, testing::IsSupersetOf(numbers(0, 100)));
   EXPECT_LE(lost, 3);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+}
+
+TEST(Trail, ExpectedToFailADropoutBeforeAMuchLongerPathHasBroughtAPictureCostsNone) {
+  Studio studio({{.lost_from = 96, .lost_until = 144}, {.delay = 14}});
+  const std::vector<int> lost = lacking_in(studio.finished());
+  EXPECT_THAT(lost, testing::IsSubsetOf(numbers(96, 144)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost.size(), 0), "lost");
+}
+
+// The live edition goes on by the new clock, which leaves the gap too short for its pictures.
+TEST(Trail, ExpectedToFailAClockThatGoesBackALittleInAMendedGapCostsNoPicture) {
+  const auto clock_of = [](int number) {
+    return to_ticks(7200 + kCadence.time_of(number) - (number >= 96 ? 0.4 : 0));
+  };
+  const Feed feed = make_feed(kGroup, clock_of, {.grainy = true});
+  Studio studio({{.lost_from = 84, .lost_until = 132}, {.away_until = 60}}, feed, 1);
+  const std::vector<int> lost = lacking_in(studio.finished());
+  EXPECT_THAT(lost, testing::IsSubsetOf(numbers(132, 142)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost.size(), 0), "lost");
 }
 
 // The dropouts are a group apart, since a block is the work of one recorder.
