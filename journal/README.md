@@ -217,6 +217,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A test run that fits two cores](a-test-run-that-fits-two-cores.md)
 - [A test run in fifteen minutes](a-test-run-in-fifteen-minutes.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)
+- [Each timed test has cores of its own](cores-of-their-own.md)
 - [Tests that failed on a host with stolen cores](tests-on-a-host-with-stolen-cores.md)
 - [Two old checks that ingest now refuses](two-old-checks-of-ingest.md)
 - [Old scripts that no longer run as they are](old-scripts.md)
