@@ -68,6 +68,17 @@ The three cases above were run twice each on real processes, on two cores. No re
 The second and third let in 2 newcomers and 1. The first let in 19 for 94 dark boxes. I took that for their leases for repair, and had the servers keep those too, but it then let in 17. That was not traced.
 Planned, friday-thin has 69,994 viewers and refuses none. Of 120 fresh evenings of the swarm, from seed 7100001, the old program failed one and the new one none, which is no difference.
 
+Friday's ramp (`bench/friday build/kvod ramp`) was **run** three times each, in turn, on 32 cores: 704a9876 against 4398b34c, which has this account and the other fixes of that day.
+
+| | 704a9876 | 4398b34c |
+|---|---|---|
+| Viewers | 60,537, 60,540, 60,538 | 60,538, 60,542, 60,539 |
+| Refusals and gap frames | 0 | 0 |
+| Stalls | 0, 0, 1 | 0, 0, 0 |
+| Cores in the last 10 s | 19.5, 18.4, 18.0 | 17.5, 18.3, 19.0 |
+
+Every promise held. The first old run had a disturbed host. Over the whole run the new code took 2.4% more processor time at the median, so a cost of 1 to 4% is not ruled out.
+
 ## What failed, and wrong guesses
 
 - A restarted node let newcomers into a group, since its peers learned of the restart only from a report on that group, and it had nothing to report. The table now tells every page.
