@@ -64,6 +64,28 @@ A gateway's failure, or a pause, still begins a new session. Its reports now go 
 
 A viewing's age needed no change: the grant's `opened` orders the seats.
 
+## What a second model found
+
+It had written none of this, and ran real gateways on one machine.
+
+| Fault | Before | After | Cure |
+|---|---|---|---|
+| Three gateways, and the holder freezes. A player asks both others at once, and again while they search | 10 players of 10 got 503 after 62 s | All are served within 2 s | A beaten bid stood for the 1.5 s that its search waited for the silent peer, and so beat its rival's next one. A search now ends at the first rival, and the back-off is up to 300 ms so that 40 rounds outlast the winner's |
+| The holder is cut from its hub, and the manual's nginx, which reads no `/health`, keeps asking it | 7 segments in 60 s | Each is served | It never heard that it was displaced. An unhealthy holder now asks its peers first, and its bids beat nobody |
+| That cut heals after 30 s, in a viewing that began with an advert, so that its age caps nothing | 55 s of play were billed as 78 to 83 watched, with the cure above | 49 | The old holder still remembered the player, and took the 30 s for play of its own. It now forgets a viewing that it yields |
+| A pause of 15 s, and then no access node for 45 s | Three segments got 503, which FFmpeg and mpv skip. With a session kept by its socket, none did | None | Rule 2 had made every paused player a newcomer to the opening's 15 s. A viewing that has ever been admitted now opens again each second for as long as its player waits |
+
+Letting the gateway with the lower id win would need no back-off, but the other may have asked before that bid was made, and then both would take the viewing up.
+
+`hls-finished-film-stays-unfinished` passes at `704a9876` and now leaves its CMCD player at 37 s of 60. It does rely on the socket, but it is also a loss for real players:
+any with CMCD, a large buffer and neither script nor heartbeat, once a pause has filled that buffer. Its requests are those of the viewer who left at 22 s, so it is a known issue.
+
+Four pauses of 13 s added nothing to `sent_s` on an idle gateway, whose cache still had the film. A move to another gateway added about 9 s.
+
+These showed nothing: a holder that is frozen for 25 s and thaws, with bills checked against what was played; two gateways that cannot reach each other, which billed 47.5 s for 38.4 s taken, where a box runs up to 10 s ahead anyway;
+a pause of 25 s across a rename, retirement, protection, replace or purge; odd methods and headers of 30 KB through the relay, of which only a `TRACE` with a body lost its connection;
+duplicated tabs, bookmarks at rest after a rename or protection, and a protected film through a frozen gateway.
+
 ## A broken invariant
 
 The gateway's workers logged any exception and went on. A viewing's own faults already end only that viewing, now also while it has no box and while RTSP encodes a lead-in.

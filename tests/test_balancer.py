@@ -1,13 +1,16 @@
 """Real players through the manual's nginx, which takes two gateways in turn."""
 
+import contextlib
 import os
 import re
 import signal
 import socket
 import ssl
 import subprocess
+import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -17,8 +20,8 @@ from film_checks import ffmpeg
 from harness import wait_until
 from players import Fetcher, connect, hls_url, records_of, stored_place, unfinished
 from proxy import GATEWAYS, Proxied
-from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TITLE, counter_film, ingest_counter_film,
-                     is_watching, numbers_in, token)
+from viewing import (BITS, COUNTER_FILTER, FPS, FRAMES, TITLE, Watcher, counter_film,
+                     ingest_counter_film, is_watching, numbers_in, token)
 
 SEGMENT_S = 24 / FPS
 ANY_CERTIFICATE = "--ignore-certificate-errors"
@@ -34,6 +37,28 @@ def cluster(tmp_path_factory):
         wait_until(lambda: all('"total":2' in running.http(name, "/api/titles", **listing)[1]
                                for name in GATEWAYS))
         yield running
+
+
+@pytest.fixture(scope="module")
+def two_hubs(tmp_path_factory):
+    """Gateway N has only access node N, so one can be cut off while the other serves."""
+    with Proxied(tmp_path_factory.mktemp("hubs")) as running:
+        ingest_counter_film(running)
+        running.file.write_text(re.sub(r"(\[\[(?:access|gateway)]][^\[]*?\nid = (\d))",
+                                       r'\1\nhub = "hub\2"', running.file.read_text()))
+        running.switch_off(*GATEWAYS, "access:0", "access:1")
+        running.switch_on(*GATEWAYS, "access:0", "access:1")
+        running.wait_until_healthy()
+        yield running
+
+
+@contextlib.contextmanager
+def stopped(cluster, node):
+    os.kill(cluster.running[node].pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(cluster.running[node].pid, signal.SIGCONT)
 
 
 def busy_gateways(cluster):
@@ -153,13 +178,9 @@ def test_a_viewing_leaves_a_frozen_gateway_and_does_not_go_back(cluster):
     viewer = Viewer(cluster, 7)
     segment = viewer.read("gateway:1", "0-0.ts")
     assert segment == viewer.read("gateway:0", "0-0.ts")
-    frozen = cluster.running["gateway:0"].pid
-    os.kill(frozen, signal.SIGSTOP)
-    try:
+    with stopped(cluster, "gateway:0"):
         viewer.read("gateway:1", "0-1.ts")
         viewer.read("gateway:1", "0-2.ts")
-    finally:
-        os.kill(frozen, signal.SIGCONT)
     for number in range(3, 12):
         viewer.read(GATEWAYS[number % 2], f"0-{number}.ts")
     viewer.read("gateway:0", "leave?at=8")
@@ -179,6 +200,61 @@ def test_gateways_that_are_asked_at_once_take_a_viewing_up_only_once(cluster):
     boxes = [re.search(r"^kvod_gateway_players\S* (\d+)", cluster.http(name, "/metrics")[1], re.M)
              for name in GATEWAYS]
     assert sum(int(found[1]) for found in boxes) <= len(viewers)
+
+
+def test_two_gateways_settle_their_bids_though_a_third_is_silent(cluster):
+    """Each player asks both at once, and then again while they are searching."""
+    def read_after(delay_s, viewer, gateway):
+        time.sleep(delay_s)
+        viewer.read(gateway, "0-0.ts")
+
+    viewers = [Viewer(cluster, subscriber) for subscriber in range(20, 25)]
+    host, port = cluster.nodes["gateway:0"]["address"].split(":")
+    original = cluster.file.read_text()
+    cluster.switch_off(*GATEWAYS)
+    third = f'[[gateway]]\nid = 2\naddress = "{host}:{int(port) + 6}"\n'
+    cluster.file.write_text(f"{original}\n{third}")
+    cluster.switch_on(*GATEWAYS)
+    wait_until(lambda: all(node["healthy"] for node in cluster.json("status", expect=None)["nodes"]
+                           if node["node"] != "gateway:2"))
+    cluster.file.write_text(original)
+    with socket.create_server((host, int(port) + 7)), ThreadPoolExecutor(4 * len(viewers)) as pool:
+        for read in [pool.submit(read_after, delay_s, viewer, gateway) for viewer in viewers
+                     for delay_s, gateway in zip([0, 0, 0.5, 0.9], GATEWAYS * 2)]:
+            read.result()
+
+
+def test_a_holder_that_is_cut_from_its_hub_passes_requests_to_its_successor(two_hubs):
+    two_hubs.wait_until_healthy()
+    viewer = Viewer(two_hubs, 1)
+    viewer.read("gateway:0", "0-0.ts")
+    with stopped(two_hubs, "access:0"):
+        # Heartbeats keep the viewing in play at its holder.
+        wait_until(lambda: viewer.read("gateway:0", "steering.json")
+                   and two_hubs.http("gateway:0", "/health")[0] == 503)
+        for number in range(60, 64):
+            viewer.read(GATEWAYS[(number + 1) % 2], f"0-{number}.ts")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a viewing is dated by its admission")
+def test_an_opening_that_the_cluster_holds_up_stops_no_later_screen(two_hubs):
+    two_hubs.wait_until_healthy()
+    secret = token(two_hubs, 2, "--screen", 1, "--box")
+    url = hls_url(two_hubs, 2) + "&start=0"
+    with ThreadPoolExecutor() as pool:
+        with stopped(two_hubs, "access:0"):
+            opening = pool.submit(Fetcher, url)
+            time.sleep(8)  # screens that begin within 7 s may stop each other
+            box = Watcher(two_hubs, 2, Path(os.devnull), "--token", secret, "--node", 1,
+                          "--start", 0)
+        player = opening.result()
+    if player.status == 503:
+        pytest.skip("the opening's 15 s had run out before this machine had started the box")
+    for number in range(40):
+        player.get(f"{player.folder}/0-{number}.ts")
+        if "displaced" in str(box.notices):
+            pytest.fail("the later screen was stopped")
 
 
 def test_only_the_cluster_key_makes_a_peer(cluster):

@@ -167,6 +167,19 @@ def test_a_protected_film_is_as_a_clear_one_in_a_pause(cluster, page, subscriber
     Select(page.one("#audio")).select_by_index(0)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="no script may copy a protected picture")
+def test_a_paused_protected_film_keeps_its_picture_after_a_reload(cluster, page, subscriber):
+    play(cluster, page, subscriber, PROTECTED)
+    page.press("#toggle", "paused")
+    page.driver.refresh()
+    page.says("Paused")
+    time.sleep(2)  # for any picture that the page would fetch
+    canvas, video = page.one("#picture"), page.one("#plain")
+    if not canvas.is_displayed() and not video.get_property("videoWidth"):
+        pytest.fail("neither the canvas nor the video has a picture")
+
+
 def test_a_protected_film_says_that_it_is_reconnecting(cluster, page, subscriber):
     cable = Cable(cluster)
     page = Page(page.driver, cable.site, page.folder)

@@ -70,6 +70,13 @@ class Sessions::Session final : public settop::Screen,
     });
   }
 
+  void give_up() {
+    asio::post(strand_, [self = shared_from_this()] {
+      self->viewing_.give_up(io::Loop::now());
+      self->follow_admission();
+    });
+  }
+
   bool is_admitted() const { return admitted_; }
   bool is_held() const { return held_; }
 
@@ -196,6 +203,7 @@ class Sessions::Session final : public settop::Screen,
   }
 
   void tick() {
+    if (viewing_.has_requests()) wake(false);  // it may open again, after a refusal
     attempt(
         [&] { viewing_.hear_of_copies(io::Loop::now(), library_.is_ruined(viewing_.edition())); });
     attempt([&] { viewing_.tick(io::Loop::now()); });
@@ -266,6 +274,10 @@ bool Sessions::holds(const Pass& pass) const {
   }
   const std::shared_ptr<Session> session = find(pass);
   return session && session->is_held();
+}
+
+void Sessions::give_up(const Pass& pass) {
+  if (const std::shared_ptr<Session> session = find(pass)) session->give_up();
 }
 
 std::vector<Pass> Sessions::passes_of(const auth::Token& token) const {

@@ -39,6 +39,7 @@ class Sessions {
   // Whether the viewing's requests belong at this gateway. A pass with no grant stands for any
   // viewing of its screen.
   bool holds(const Pass& pass) const;
+  void give_up(const Pass& pass);  // a peer is taking the viewing over
   // Of the viewings that the token's screen has here.
   std::vector<Pass> passes_of(const auth::Token& token) const;
   // Begins the viewing if it is not under way. The token must have been checked.

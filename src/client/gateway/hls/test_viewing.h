@@ -35,7 +35,11 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
       if (const auto reason = std::exchange(closing_, std::nullopt)) {
         box_says({.kind = Kind::kClosed, .close_reason = reason});
       }
-      if (opening && store_down && !first_frame) {
+      if (opening && now < refuses_until) {
+        opening = false;
+        paused = true;
+        box_says({.kind = Kind::kRefused, .refusal = box::Refusal::kNoAnswer});
+      } else if (opening && store_down && !first_frame) {
         if (now - Time() >= 15s) {
           box_says({.kind = Kind::kRefused, .refusal = box::Refusal::kStoreDown});
         }
@@ -120,6 +124,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   bool outage = false;
   TitleId unreachable{};
   bool store_down = false;
+  Time refuses_until;  // each opening
   FrameIndex watched = 0;
   std::optional<FrameIndex> first_frame;
   bool paused = false;

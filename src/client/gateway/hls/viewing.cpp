@@ -42,6 +42,7 @@ bool may_follow(Viewing::State from, Viewing::State to) {
     case kServing:
       return from == kOpening;
     case kResting:
+      return from == kServing || from == kOpening;
     case kRuined:
       return from == kServing;
     default:
@@ -140,6 +141,13 @@ void Viewing::forget_if_resting(Time now) {
   if (state_ == State::kResting && waiting_.empty()) enter(now, State::kGone);
 }
 
+// What it knows of the player would be out of date by the time that the player came back here.
+void Viewing::give_up(Time now) {
+  if (state_ > State::kResting) return;
+  session_.suspend();
+  enter(now, State::kGone);
+}
+
 // The whole viewing ends, since a player that is refused one segment skips to the next.
 void Viewing::hear_of_copies(Time now, bool are_ruined) {
   if (state_ == State::kRuined && !are_ruined) enter(now, State::kGone);
@@ -174,6 +182,10 @@ void Viewing::tell(Time now, const settop::Notice& notice) {
   } else if (notice.kind == kRefused) {
     next_take_up_ = notice.may_pass() ? now + kBetweenTakeUps : kNever;
     unheeded_.reset();
+    // A player that has only paused is as patient as an admitted one. The next tick tries again.
+    if (tracker_ && notice.may_pass() && state_ == State::kOpening) {
+      return enter(now, State::kResting);
+    }
     enter(now, State::kShut, Answer{outcome_of(notice), notice.text});
   } else if (notice.kind == kClosed) {
     follow_close(now, notice);
@@ -288,7 +300,7 @@ void Viewing::advance(Time now) {
       continue;
     }
     std::optional<Answer> answer = is_admitted() ? try_to_answer(now, waiting) : std::nullopt;
-    if (!is_admitted() && now >= waiting.since + kLongestOpening) {
+    if (!tracker_ && now >= waiting.since + kLongestOpening) {
       answer = {Outcome::kUnavailable, "the cluster does not answer"};
     }
     if (answer) reply_to(waiting.request, *answer);

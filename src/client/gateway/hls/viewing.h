@@ -30,13 +30,14 @@ class Viewing {
 
   Viewing(double kbps, PlayerSession& session, Deck& deck, Cache& cache);
 
-  // From the player. Each request is answered once: within half a minute, unless it is admitted.
+  // From the player. Each request is answered once: in half a minute, unless it was ever admitted.
   void ask(Time now, Request request);
   void hear(Time now, const PageReport& report);  // with nothing in it, a heartbeat
 
   State state() const { return state_; }
   // Whether its requests belong here, whichever gateway they come to.
   bool is_held() const { return state_ != State::kShut && state_ != State::kGone; }
+  bool has_requests() const { return !waiting_.empty() || !parked_.empty(); }
   TitleId edition() const { return title_.edition_id(); }
 
   // From the catalog, so that an opening at a given time needs no store.
@@ -53,6 +54,7 @@ class Viewing {
 
   void tick(Time now);               // every second
   void forget_if_resting(Time now);  // its screen has begun another viewing
+  void give_up(Time now);            // to another gateway
 
  private:
   struct Waiting {

@@ -449,6 +449,15 @@ TEST_F(HlsViewing, WhatWasWatchedAtAnotherGatewayIsNotCountedHere) {
   EXPECT_EQ(figures.value().frames_watched, 0);
 }
 
+TEST_F(HlsViewing, AViewingThatIsGivenUpToAnotherGatewayIsForgotten) {
+  get({});
+  report(0, 20, 0);
+  viewing.give_up(now);
+  EXPECT_EQ(closed, box::CloseReason::kSuspended);
+  EXPECT_FALSE(viewing.is_held());
+  EXPECT_TRUE(get({Resource::Kind::kSegment, 0, 20}).value().next_session_decides);
+}
+
 TEST_F(HlsViewing, ASilentPlayerGivesUpItsSessionAndIsRememberedForAWhile) {
   get({});
   report(0, 20, 0);
@@ -461,6 +470,47 @@ TEST_F(HlsViewing, ASilentPlayerGivesUpItsSessionAndIsRememberedForAWhile) {
   EXPECT_EQ(watched, 20) << "each session counts only its own film";
   run(11min);
   EXPECT_EQ(viewing.state(), State::kGone);
+}
+
+// FFmpeg and mpv would skip each segment that was refused.
+TEST_F(HlsViewing, APlayerThatPlaysOnFromAPauseWaitsOutAnOutage) {
+  get({});
+  EXPECT_EQ(fetch(0, 20), Outcome::kOk);
+  run(1min);
+  refuses_until = now + 12min;
+  patience = 13min;
+  EXPECT_EQ(fetch(20, 22), Outcome::kOk);
+  EXPECT_NEAR(to_seconds(now - refuses_until), 0, 2);
+}
+
+// Its requests are those of a player whose viewer has left. Only heartbeats would tell them apart.
+TEST_F(HlsViewing, ExpectedToFailAPlayerWithOnlyCmcdThatPlaysOutAFullBufferHasFinished) {
+  stored = 5600;
+  get({});
+  report(560, 585, 560, 0);
+  report(585, 600, 560);
+  run(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(named.finished), "finished");
+}
+
+TEST_F(HlsViewing, ExpectedToFailAPlayerThatPlaysOnFromAPauseHasNoFilmSentAgain) {
+  get({});
+  EXPECT_EQ(fetch(0, 20), Outcome::kOk);
+  run(1min);
+  const FrameIndex sent_until = at * FrameIndex{5};
+  EXPECT_EQ(fetch(20, 21), Outcome::kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(first_frame.value(), sent_until - 10), "first_frame");
+}
+
+// A report does not say how old its key is.
+TEST_F(HlsViewing, ExpectedToFailASeekThatWaitedForAFrozenGatewayIsNoLaterAct) {
+  get({});
+  says(1);
+  const Time pressed = now;
+  now += 15s;
+  viewing.hear(now, {100, PageReport::Key::kSeek});
+  EXPECT_EQ(place, 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(dated, pressed + 4s), "dated");
 }
 
 TEST_F(HlsViewing, AReportThatWakesAViewingHasNoFilmSentAgain) {

@@ -32,14 +32,15 @@ constexpr HttpStatus kHeld = HttpStatus::ok;
 constexpr HttpStatus kBidFor = HttpStatus::conflict;
 constexpr HttpStatus kNotHeld = HttpStatus::misdirected_request;
 
-// A gateway that cannot serve gives its viewings up, but only to a peer that says this.
+// A gateway that cannot serve gives its viewings and bids up, but only to a peer that says this.
 constexpr const char* kCanServe = "Kvod-Healthy";
 
 constexpr Duration kTimeToSay = 1500ms;
 constexpr Duration kAskHolderEvery = 1s;
 constexpr Duration kLookAtPlayerEvery = 100ms;
 constexpr int kMostRounds = 40;
-constexpr std::chrono::milliseconds kLongestBackOff{100};
+// So that the rounds outlast a rival's search, which may wait for a silent peer.
+constexpr std::chrono::milliseconds kLongestBackOff{300};
 
 // One request for a viewing that may be elsewhere.
 struct Errand {
@@ -118,7 +119,8 @@ struct Search {
   asio::steady_timer bell;
 };
 
-// Asks them all at once, and does not wait for the rest once one holds the viewing.
+// Asks them all at once, and does not wait for the rest once one holds the viewing or bids for it.
+// A beaten bid that waited for a silent peer would beat its rival's next one, and so on for ever.
 asio::awaitable<std::shared_ptr<Search>> search_peers(const Errand& errand) {
   Peers& peers = errand.services.peers;
   const auto strand = errand.channel.get_executor();
@@ -133,7 +135,7 @@ asio::awaitable<std::shared_ptr<Search>> search_peers(const Errand& errand) {
                      search->bell.cancel();
                    });
   }
-  while (!search->holder && search->unanswered > 0) {
+  while (!search->holder && !search->has_rival && search->unanswered > 0) {
     boost::system::error_code rung;
     co_await search->bell.async_wait(asio::redirect_error(asio::use_awaitable, rung));
   }
@@ -188,7 +190,8 @@ asio::awaitable<std::optional<Response>> serve_at_holder(const Url& url, const R
   const auto& [pass, passed, channel, services] = errand;
   Whereabouts::Bid bid;
   std::optional<std::size_t> holder;
-  if (!services.hls.holds(pass)) {
+  // A gateway that is cut from its hub never hears that a peer has taken its viewing over.
+  if (!services.hls.holds(pass) || services.why_unhealthy() != nullptr) {
     holder = services.whereabouts.last_holder(pass);
     if (!holder) {
       bid = services.whereabouts.bid_for(pass);
@@ -216,8 +219,9 @@ asio::awaitable<Response> answer_peer(const Request& request, Channel& channel,
   // The bid is read first, since it is withdrawn only after the viewing is held.
   const bool has_bid = pass && is_question && services.whereabouts.has_bid_for(*pass);
   const bool yields = request.count(kCanServe) > 0 && services.why_unhealthy() != nullptr;
+  if (pass && yields) services.hls.give_up(*pass);
   if (!pass || yields || !services.hls.holds(*pass)) {
-    co_return Response::say(has_bid ? kBidFor : kNotHeld, "not here");
+    co_return Response::say(has_bid && !yields ? kBidFor : kNotHeld, "not here");
   }
   if (is_question) co_return Response::say(kHeld, "here");
   co_return co_await serve_here(*url, request, channel, services);
