@@ -192,10 +192,14 @@ Roaming::Cause Roaming::cause(Time now) const {
     return Cause::kSentAway;
   }
   // A move costs two nodes a start, so it is made only towards spare time.
-  if (current_->peers_busy()) return Cause::kNone;
+  if (current_->peers_busy() && current_->busy()) return Cause::kNone;
   if (current_->full()) return Cause::kSentAway;
+  // A peer would ask the same swamped servers, for a second start of the same film.
+  if (current_->peers_busy() && !is_link_at_fault(now)) return Cause::kNone;
   // A box that has only just started has no time to find out whether its node will recover.
-  const bool at_risk = condition_.nearly_dry && current_->falters(now);
+  // Nor does it wait to starve behind a link that its node has found narrow.
+  const bool at_risk = (condition_.nearly_dry && current_->falters(now)) ||
+                       (condition_.pressed && current_->link_narrow());
   const bool is_ill_fed = condition_.starving || current_->reception().keeps_spoiling();
   if ((is_ill_fed || at_risk) && now >= may_flee_at_) return Cause::kStarved;
   if (!condition_.settled) return Cause::kNone;
@@ -217,6 +221,11 @@ void Roaming::call_witness(Time now) {
 bool Roaming::beacon_is_poor(Time now) const {
   return (has_heard_beacon_ && current_->misses_beacon()) ||
          current_->beacons().breaks(now) >= kFlapping;
+}
+
+bool Roaming::is_link_at_fault(Time now) const {
+  return beacon_is_poor(now) || current_->link_narrow() ||
+         current_->reception().loss() > 2 * kSameLoss;
 }
 
 void Roaming::begin_trial(Time now, Cause cause) {
@@ -269,9 +278,8 @@ Roaming::Verdict Roaming::judge(Time now) const {
   if (placeless && candidate.keeps_session() && is_newcomer()) return Verdict::kMove;
   if (!candidate.granted()) {
     const bool cured = !is_by_choice(trial_->cause) && is_by_choice(why) && current_->granted();
-    const bool link_at_fault = beacon_is_poor(now) || current_->reception().loss() > 2 * kSameLoss;
     const bool no_rescue = trial_->cause == Cause::kStarved && current_->granted() &&
-                           !link_at_fault && now - kTimeToRescue >= candidate.answered_at();
+                           !is_link_at_fault(now) && now - kTimeToRescue >= candidate.answered_at();
     // One that has granted an earlier command may be what feeds the box, and so has cured it.
     const bool needless = trial_->granted_at == kNever && (cured || no_rescue);
     const bool over = needless || now >= trial_->began + kTimeToGrant;
@@ -288,13 +296,14 @@ Roaming::Verdict Roaming::judge_film(Time now) const {
   if (trial_->proven_at != kNever) {
     const Duration steady = trial_->candidate->beacons().steady_for(now);
     const bool sound = theirs.loses_under(kSoundLoss);
+    const bool is_wider = current_->link_narrow() && !trial_->candidate->link_narrow();
     if (is_by_choice(trial_->cause)) {
       const bool gains =
           trial_->cause == Cause::kHome
               ? home_.heard(now) || trial_->candidate->answers().steady_for(now) >= kSteadyBeacon
               : steady >= kSteadyBeacon && beacon_is_poor(now);
       if (gains && (sound || theirs.loss() <= ours.loss() + kSameLoss)) return Verdict::kMove;
-    } else if (sound && ours.loss() > theirs.loss() + 2 * kSameLoss) {
+    } else if (sound && (is_wider || ours.loss() > theirs.loss() + 2 * kSameLoss)) {
       return Verdict::kMove;
     } else {
       // The line or a server may only just have come back. The candidate feeds the box meanwhile.

@@ -79,6 +79,8 @@ class Roaming {
   // Its node has died, and no peer is fit. Any that has film will do.
   bool is_stranded() const;
   bool beacon_is_poor(Time now) const;
+  // Film is lost between the node and the box, whatever the servers do.
+  bool is_link_at_fault(Time now) const;
   void begin_trial(Time now, Cause cause);
   Node next_peer(Time now);
   Verdict judge(Time now) const;

@@ -32,8 +32,13 @@ class BookedTime : public testing::Test {
  protected:
   // A bug is cured only once no seed shows it.
   void expect_to_fail(std::vector<std::string> settings, const std::function<bool()>& is_well) {
+    const bool always = is_always(std::move(settings), is_well);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always), "always");
+  }
+
+  bool is_always(std::vector<std::string> settings, const std::function<bool()>& is_well) {
     settings.emplace_back();
-    const bool always = std::ranges::all_of(std::views::iota(1, 17), [&](int seed) {
+    return std::ranges::all_of(std::views::iota(1, 17), [&](int seed) {
       settings.back() = fmt::format("seed={}", seed);
       after_ = {{}};
       verdict_ = simulate(parse_scenario(std::string(kStorm), settings), scratch_.path(),
@@ -46,7 +51,6 @@ class BookedTime : public testing::Test {
       }
       return is_well();
     });
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always), "always");
   }
 
   bool a_control_waits(Seconds from, Seconds until) const {
@@ -77,8 +81,9 @@ TEST_F(BookedTime, ExpectedToFailAPairServesAStormWithin20SecondsOfItsEnd) {
                  [this] { return !a_control_waits(28, 28 + 20); });
 }
 
-TEST_F(BookedTime, ExpectedToFailALoneNodeServesAStormWithin20SecondsOfASlowSpell) {
-  expect_to_fail({"duration_s=55", kSlowSpell}, [this] { return !a_control_waits(33, 33 + 20); });
+TEST_F(BookedTime, ALoneNodeServesAStormWithin20SecondsOfASlowSpell) {
+  EXPECT_TRUE(
+      is_always({"duration_s=55", kSlowSpell}, [this] { return !a_control_waits(33, 33 + 20); }));
 }
 
 TEST_F(BookedTime, ExpectedToFailALoneNodeHasNoGap15SecondsAfterASlowSpellInAStorm) {

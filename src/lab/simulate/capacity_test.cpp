@@ -107,8 +107,13 @@ TEST_P(NodeDiesInAStorm, AndPicturesGoBeforeTheControlsThatWereWaiting) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, NodeDiesInAStorm, testing::Range(1, 12));
 
-TEST(FullServers, ExpectedToFailGiveEveryGuestItsLeadBackWhenANodeDiesInAStorm) {
+TEST(FullServers, GiveEveryGuestItsLeadBackWhenANodeDiesInAStorm) {
   const Verdict verdict = verdict_of_a_death_in_a_storm(101);
+  EXPECT_TRUE(verdict.passed()) << verdict.to_string();
+}
+
+TEST(FullServers, ExpectedToFailGiveEveryGuestItsLeadBackOnEverySeed) {
+  const Verdict verdict = verdict_of_a_death_in_a_storm(103);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(verdict.passed()) << verdict.to_string(),
                           "BROKEN: isolation");
 }

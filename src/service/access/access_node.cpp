@@ -307,7 +307,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     governor_.compare(
         now, {.fully_booked = !policy_.has_time_for_newcomers(),
               .peers_have_time = policy_.peers_have_time(now),
-              .late_alone = behind >= transport::Link::kTimeout && !links_.most_peers_are_late()});
+              .late_alone = behind >= transport::Link::kTimeout && !links_.most_peers_are_late(),
+              .servers_swamped = policy_.servers_are_swamped(now)});
     supply_.set_late(now, governor_.is_short_of_time());
     sessions_.obey(now, governor_);
     if (!governor_.admits_newcomers()) ++counters_["beats_without_time"];

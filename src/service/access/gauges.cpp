@@ -113,6 +113,8 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   if (governor_.takes_streams_back()) cpu_.take_back();
   const capacity::Allowance allowance = this->allowance(now);
   orders.padding = std::min({orders.padding, processors_.capacity(), allowance.with_starts});
+  // A start on more film gives its box time to reach a peer, and with none it is only later.
+  orders.in_doubt = orders.in_doubt && !is_alone();
   // The sender keeps the link's pace, since a late node must send much in each of its few turns.
   sender_.follow(orders);
   sender_.ration(governor_.rations_film(now));

@@ -64,7 +64,11 @@ void SessionStreams::follow(Time now, const Session& session, const wire::Want& 
   policy_.describe(now, session.viewer, box_of(session));
   policy_.follow_waiting(session.viewer, want.current().number(), want.current().frame());
   if (places_picture(now, session, want.current())) {
-    policy_.correct(now, session.viewer, want.current().frame());
+    const wire::Command& current = want.current();
+    policy_.correct(now, session.viewer, current.frame());
+    if (current.kept().from() > current.in_hand_until()) {
+      policy_.note_hole(now, session.viewer, {current.in_hand_until(), current.kept().from()});
+    }
   }
 }
 

@@ -35,7 +35,8 @@ class Governor {
   struct Neighbors {
     bool fully_booked = false;  // the time that is left is kept for controls and for a failure
     bool peers_have_time = true;
-    bool late_alone = false;  // by as much as a link's timeout, while its servers are punctual
+    bool late_alone = false;       // by as much as a link's timeout, while its servers are punctual
+    bool servers_swamped = false;  // they cannot start all the streams that pictures wait for
   };
 
   void review(Time now, const Signs& signs);
@@ -56,7 +57,10 @@ class Governor {
   // To ask for all that seems lost would make the node or its servers later still.
   bool rations_asks() const { return signs_.late || is_held_up(); }
   bool is_busy() const { return pace_ >= Pace::kBusy; }
-  bool peers_are_short_too() const { return is_short_of_time() && !neighbors_.peers_have_time; }
+  // Of time, or of the servers' starts. A box that moved would only take more of what is short.
+  bool peers_are_short_too() const {
+    return is_short_of_time() ? !neighbors_.peers_have_time : neighbors_.servers_swamped;
+  }
 
   bool admits_homecomings() const { return pace_ != Pace::kOverloaded; }
   bool admits_newcomers() const;

@@ -32,6 +32,9 @@ void AccessPolicy::control(Time now, ViewerId id, const Command& command) {
 void AccessPolicy::correct(Time now, ViewerId id, FrameIndex frame) {
   apply(now, id, [&](State& state, Viewer& viewer) { state.correct(now, viewer, frame); });
 }
+void AccessPolicy::note_hole(Time now, ViewerId id, BlockRange hole) {
+  apply(now, id, [&](State& state, Viewer& viewer) { state.note_hole(now, viewer, hole); });
+}
 void AccessPolicy::follow_waiting(ViewerId id, std::uint32_t command, FrameIndex frame) {
   Viewer* viewer = state_->find(id);
   if (viewer == nullptr || !viewer->request || viewer->request->command.number != command) return;
@@ -207,6 +210,11 @@ FeedView AccessPolicy::feed_of(ViewerId id) const {
 
 bool AccessPolicy::hears(AccessId peer, Time now) const {
   return state_->plant_.hub().hears(peer, now);
+}
+
+// A node that has lost capacity is itself the likelier cause, and must not hold its boxes.
+bool AccessPolicy::servers_are_swamped(Time now) const {
+  return state_->servers_.are_swamped(now) && state_->limits_.impairment <= Rate{};
 }
 
 bool AccessPolicy::peers_have_time(Time now) const {

@@ -141,6 +141,8 @@ class AccessPolicy {
   void control(Time now, ViewerId viewer, const Command& command);
   // Where the box says it is under its granted command, which stalls and clock drift move.
   void correct(Time now, ViewerId viewer, FrameIndex frame);
+  // Blocks that its box lacks, though it holds later ones.
+  void note_hole(Time now, ViewerId viewer, BlockRange hole);
   // The same under a command that has yet to be granted, or granted again.
   void follow_waiting(ViewerId viewer, std::uint32_t command, FrameIndex frame);
   void describe(Time now, ViewerId viewer, const Box& box);
@@ -190,6 +192,8 @@ class AccessPolicy {
   bool hears(AccessId peer, Time now) const;
   // Whether at least half of the peers that it hears have processor time to spare.
   bool peers_have_time(Time now) const;
+  // Boxes lack film for want of the servers' starts, which a peer would have to wait for too.
+  bool servers_are_swamped(Time now) const;
   // Whether the hub's processors could do one more viewer's work here, and still lose any node.
   bool has_time_for_newcomers() const;
   std::vector<ViewerId> viewers_of(TitleId title) const;

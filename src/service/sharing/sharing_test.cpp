@@ -24,6 +24,54 @@ TEST(Failover, APictureThatWentOnInAGapWhileItWaitedIsFedWhereItIsNow) {
   EXPECT_NEAR(view.position, 106, 0.3);
 }
 
+TEST(Failover, ServersAreSwampedOnlyForAWhileAfterTheyReturnOrDenyAPictureItsFilm) {
+  Region region(10, {.streams = from_streams(40), .synch_buffer = from_stream_seconds(100)});
+  AccessPolicy& policy = region.nodes[0].policy;
+  EXPECT_FALSE(policy.servers_are_swamped(region.now));
+  region.server.node_down(region.now, AccessId{});
+  policy.server_down(region.now, ServerId{});
+  policy.server_up(region.now, ServerId{});
+  region.server.node_up(region.now, AccessId{});
+  EXPECT_TRUE(policy.servers_are_swamped(region.now));
+  region.run(5s);
+
+  for (int viewer = 1; viewer <= 12; ++viewer) {
+    region.press(0, viewer, Mode::kPlay, 60.0 * viewer);
+    region.run(600ms);
+  }
+  ASSERT_TRUE(region.nodes[0].watchers.at(ViewerId{12}).refused);
+  EXPECT_FALSE(policy.servers_are_swamped(region.now));
+
+  for (int viewer = 13; viewer <= 24; ++viewer) {
+    region.press(0, viewer, Mode::kPlay, 60.0 * (viewer - 12) + 30, 8, Standing::kAdmitted);
+  }
+  region.run(1s);
+  EXPECT_TRUE(policy.servers_are_swamped(region.now));
+}
+
+TEST(Admission, ABoxThatNamesAnImpossiblePlaceTakesNoStreamUntilItsNextControl) {
+  Region region(100, kTwoNodes);
+  AccessPolicy& policy = region.nodes[0].policy;
+  const ViewerId viewer{1};
+  region.press(0, 1, Mode::kPlay, 100);
+  region.run(2s);
+  policy.correct(region.now, viewer, kFilm.timeline.frame_at(110));
+  region.run(2s);
+  EXPECT_EQ(region.core.sending(region.now), 1);
+
+  policy.correct(region.now, viewer, kFilm.timeline.frame_at(500));
+  policy.control(
+      region.now, viewer,
+      {.number = 2, .mode = Mode::kPlay, .frame = kFilm.timeline.frame_at(300), .renews = true});
+  region.run(10s);
+  EXPECT_EQ(region.nodes[0].plant.sending(region.now), 0);
+  EXPECT_EQ(region.core.sending(region.now), 0);
+
+  region.press(0, 1, Mode::kPlay, 200);
+  region.run(2s);
+  EXPECT_EQ(region.nodes[0].plant.sending(region.now), 1);
+}
+
 TEST(Sharing, AViewerBehindTakesAPatchAndThenOneStreamServesBothNodes) {
   Region region(100, kTwoNodes);
   region.press(0, 1, Mode::kPlay, 130);
@@ -43,6 +91,22 @@ TEST(Sharing, ABoxWithRoomHoldsTheOffsetItself) {
   EXPECT_EQ(region.core.sending(region.now), 1);
   EXPECT_EQ(region.nodes[0].plant.sending(region.now), 1);
   EXPECT_LT(to_stream_seconds(region.nodes[0].policy.figures(region.now).buffered), 4);
+}
+
+TEST(Sharing, AHoleThatABoxReportsAheadOfItsPictureIsPatchedInTime) {
+  Region region(100, kTwoNodes);
+  region.press(0, 1, Mode::kPlay, 130);
+  region.press(0, 2, Mode::kPlay, 100, 44);
+  region.run(40s);
+  BlockSet& received = region.nodes[0].watchers.at(ViewerId{2}).received;
+  const BlockRange hole{kFilm.timeline.block_from(150), kFilm.timeline.block_from(155)};
+  ASSERT_TRUE((BlockSet(hole) - received).empty());
+  received.erase(hole);
+  region.nodes[0].policy.note_hole(region.now, ViewerId{2}, hole);
+  region.run(14s);
+  EXPECT_TRUE((BlockSet(hole) - received).empty());
+  region.run(2s);
+  EXPECT_EQ(region.nodes[0].plant.sending(region.now), 1);
 }
 
 TEST(Sharing, AViewerOutOfReachLeadsAStream) {

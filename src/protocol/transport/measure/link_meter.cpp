@@ -28,6 +28,8 @@ constexpr double kOverrunLoss = 0.15;  // repair makes any lasting overrun as ba
 constexpr Duration kStanding = 300ms;  // a queue that lasts so long is no burst's
 constexpr Duration kLapse = 15s;
 constexpr double kCut = 0.85;
+// A link that flaps passes its trials, and is found again only when a load meets a bad moment.
+constexpr Duration kDoubtLasts = 2min;
 // With less loss than this the link is only just too narrow, and a deep cut would shed viewers.
 constexpr double kDeepLoss = 0.25;
 constexpr double kTrim = 0.9;
@@ -146,12 +148,14 @@ LinkMeter::Orders LinkMeter::advance(Time now, const Use& use, std::size_t witne
   } else {
     watch(now, witnesses);
   }
+  if (is_narrow()) doubted_until_ = now + kDoubtLasts;
   return {.capacity = capacity_,
           .padding = stage_ == Stage::kPadding ? trial_ : policer_.padding(),
           // A silence that is over would still keep a late node from making up what it has missed.
           .silent_until = since_ > now ? since_ : Time{},
           .congested = now < congested_until_,
-          .narrow = is_narrow()};
+          .narrow = is_narrow(),
+          .in_doubt = now < doubted_until_};
 }
 
 void LinkMeter::smooth(Time now, const Use& use) {

@@ -59,6 +59,8 @@ class LinkMeter {
     Time silent_until;       // so that the link's queue empties
     bool congested = false;  // losses are the link's fault, and say nothing of the lines
     bool narrow = false;
+    bool in_doubt =
+        false;  // it is narrow or has lately been, and may be again before that is found
   };
 
   // It takes the echoes of a `quorum` to find the link narrow, for fewer may have narrow lines.
@@ -150,6 +152,7 @@ class LinkMeter {
   Time alarmed_since_ = kNever;
   Time losing_since_ = kNever;
   Time hushed_until_;
+  Time doubted_until_ = Time::min();
   bool may_hush_ = false;
   int alarm_ = 1;
   int score_ = 0;

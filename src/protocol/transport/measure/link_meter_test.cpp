@@ -81,6 +81,20 @@ TEST(LinkMeter, FindsALinkThatHalvesWithinASecondAndRecoversWhenItHeals) {
   EXPECT_THAT(link.meter.troubles(), IsEmpty());
 }
 
+TEST(LinkMeter, ALinkThatHasHealedStaysInDoubtForTwoMinutes) {
+  Link link;
+  link.run(10s);
+  EXPECT_FALSE(link.orders.in_doubt);
+  link.carries = 300;
+  link.run(1s);
+  link.carries = 1150;
+  link.run(110s);
+  EXPECT_FALSE(link.orders.narrow);
+  EXPECT_TRUE(link.orders.in_doubt);
+  link.run(20s);
+  EXPECT_FALSE(link.orders.in_doubt);
+}
+
 TEST(LinkMeter, ATrialThatCostsFilmFailsThoughNothingIsLate) {
   Link link;
   link.run(10s);

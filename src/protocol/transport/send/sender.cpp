@@ -148,7 +148,7 @@ ByteCount Sender::backlog(sharing::RiderId id) const {
 
 bool Sender::gains_slowly(Time now, sharing::RiderId id) const {
   const Rider* rider = find_rider(id);
-  return rider != nullptr && rider->gains_slowly(now);
+  return in_doubt_ || (rider != nullptr && rider->gains_slowly(now));
 }
 
 bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, PacketList packets,
@@ -205,6 +205,7 @@ LinkMeter::Use Sender::link_use() const {
 void Sender::follow(const LinkMeter::Orders& orders) {
   congested_ = orders.congested;
   narrow_ = orders.narrow;
+  in_doubt_ = orders.in_doubt;
   shares_.follow(orders);
 }
 

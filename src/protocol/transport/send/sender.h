@@ -49,6 +49,7 @@ class Sender final : public sharing::Streams {
   bool is_short_of_spare(Time now) const override { return lanes_.is_short_of_spare(now); }
   void show(sharing::RiderId viewer, Phase picture) override;
   ByteCount backlog(sharing::RiderId rider) const override;
+  // Its lead may come no faster than it is shown, as any may on a link that is in doubt.
   bool gains_slowly(Time now, sharing::RiderId rider) const;
   bool is_behind(Time now) const override { return lanes_.is_behind(now); }
 
@@ -148,6 +149,7 @@ class Sender final : public sharing::Streams {
   ByteCount lost_;
   bool congested_ = false;
   bool narrow_ = false;
+  bool in_doubt_ = false;
   TimerWheel<Stream> ticks_;
   absl::node_hash_map<ServiceGroupId, std::shared_ptr<SharedSpare>> spares_;
   absl::node_hash_map<TitleId, Running> by_title_;

@@ -65,6 +65,7 @@ void Viewer::settle(Time now) {
     ride.blocks = ride.blocks & film->coming(ride.phase, now);
     lacking.insert(ride.blocks);
   }
+  if (!missed.empty()) lacking.insert(missed & film->coming(need(), now));
   if (overflowed.empty()) return;
   // More overflows for as long as its rides go on.
   if (!lacking.empty()) overflowed.until = std::max(overflowed.until, lacking.hull().from);

@@ -124,6 +124,7 @@ struct Viewer {
 
   BlockSet lacking;         // as of the last time that it was settled
   BlockRange overflowed{};  // was sent when its box had no room, and is on no route yet
+  BlockRange missed{};      // fell due but never came, and is on no route yet
   Route route;
   capacity::Lease asks;                    // for repair, and for a scan's pictures
   std::optional<Reservation> reservation;  // while it is admitted
@@ -134,6 +135,7 @@ struct Viewer {
   std::optional<Time> split_at;      // when it last resumed, until it has merged or failed to
   std::optional<Time> orphaned_at;   // when the stream that it follows lost its leader
   std::optional<Position> reported;
+  bool is_believed = true;     // its box has named no impossible place since its last control
   bool has_pressed = false;    // at this node
   bool shows = false;          // its box has said that the picture plays under that command
   Seconds may_gain = 0;        // how far its box may yet claim to be ahead

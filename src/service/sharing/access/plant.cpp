@@ -157,7 +157,7 @@ void Plant::board(Viewer& viewer, Route route, Time now) {
     }
   }
   viewer.route = std::move(route);
-  viewer.overflowed = {};
+  viewer.overflowed = viewer.missed = {};
 }
 
 bool Plant::is_catching_up(Film& film) {

@@ -111,7 +111,7 @@ std::pair<Phase, BlockSet> start_of(const Viewer& viewer, Time now) {
     position = std::clamp(std::max(runs_dry, request.reached), position,
                           position + to_seconds(now - request.since));
     if (position > runs_dry) first = timeline.block_of(timeline.frame_at(position));
-  } else if (request.priority == Priority::kFailover && request.delayed && viewer.restores_film() &&
+  } else if (request.priority == Priority::kFailover && request.delayed &&
              request.command.mode == Mode::kPlay && request.command.in_hand.empty()) {
     // In a rush its first block comes no faster than it plays, so the picture will begin late. A
     // lead that was counted from now would be longer than it needs, and would keep others waiting.

@@ -154,7 +154,7 @@ bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time no
   const Starter::Terms terms{
       .may_take = first,
       .may_order = !turned_away && request.asks < kMostAsks,
-      .may_start = first || first_lacks_room_,
+      .may_start = first || first_awaits_ != Outcome::kNoStart,
       .scale = scale_of(viewer, now),
       .is_first_in_group = is_first_in_group(viewer, first_for_group_),
       .may_start_in_group = is_first_in_group(viewer, first_to_start_in_group_)};
@@ -229,7 +229,7 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
     if (outcome == Outcome::kNoStartInGroup) line_up(first_to_start_in_group_);
   } else if (outcome != Outcome::kNoServer && key <= first_for_plant_.value_or(key)) {
     first_for_plant_ = key;
-    first_lacks_room_ = outcome == Outcome::kNoRoom;
+    first_awaits_ = outcome;
   }
   // Otherwise all nodes are alike, and a control that moved would spend a peer's room for a
   // failure.
@@ -259,7 +259,7 @@ void RequestQueue::advance(Time now) {
   if (!round_ && !queue_.empty() && now >= retry_at_) {
     // Whoever asks a server holds a start meanwhile. If starts are short, those whom the servers
     // keep turning away sit out every other round, or they would hold them all in every one.
-    sat_out_ = !sat_out_ && first_for_plant_ && !first_lacks_room_;
+    sat_out_ = !sat_out_ && first_for_plant_ && first_awaits_ != Outcome::kNoRoom;
     first_for_plant_.reset();
     round_ = Round{};
   }

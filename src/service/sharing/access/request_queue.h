@@ -101,7 +101,7 @@ class RequestQueue {
   Time left_off_at_{};
   Rate room_after_round_;
   std::optional<Key> first_for_plant_;
-  bool first_lacks_room_ = false;  // and not just a start
+  Starter::Outcome first_awaits_ = Starter::Outcome::kNoStart;
   FirstByGroup first_for_group_;
   FirstByGroup first_to_start_in_group_;
   Key resume_from_{};

@@ -8,6 +8,9 @@ namespace {
 
 // A server adds up what all the nodes leave untold of their paused and absent viewers.
 constexpr Rate kFewIdle = from_streams(0.2);
+// A stream that began with no start needs a lead's time to send its backlog, and as long again to
+// build its lead from the spare.
+constexpr Seconds kSwampedFor = 2 * kLead;
 
 template <typename Amount>
 bool differs(Amount told, Amount is, double by, Amount least) {
@@ -22,6 +25,8 @@ bool differs(Amount told, Amount is, double by, Amount least) {
 void Servers::up(ServerId server, Time now) {
   constexpr Duration kLinksComeUpIn = std::chrono::milliseconds(100);
   if (loads_.empty()) all_up_by_ = now + kLinksComeUpIn;
+  // After an outage of all servers, every viewer needs a start at once.
+  if (loads_.empty() && !sizes_.empty()) swamped_until_ = now + to_duration(kSwampedFor);
   loads_[server] = {};
   told_.erase(server);
 }
@@ -51,6 +56,13 @@ void Servers::note(ServerId server, const Load& load, Time now) {
 
 void Servers::note_lack_of_time(ServerId server) {
   if (is_up(server)) loads_.at(server).lacks_time = true;
+}
+
+// A peer may reach a holder that this node cannot.
+void Servers::note_denied_rescue(const Film& film, Time now) {
+  if (live_holders(film.id) == effects_.holders(film.id)) {
+    swamped_until_ = now + to_duration(kSwampedFor);
+  }
 }
 
 bool Servers::lack_time(const Film& film) const {

@@ -19,6 +19,10 @@ class Servers {
   bool trusts(ServerId server) const { return !distrusted_.contains(server); }
   void note(ServerId server, const Load& load, Time now);
   void note_lack_of_time(ServerId server);  // ahead of its next report
+  // None of the film's holders had room for a viewer whose picture has no film.
+  void note_denied_rescue(const Film& film, Time now);
+  // Whether boxes lack film because the servers cannot start all their streams at once.
+  bool are_swamped(Time now) const { return now < swamped_until_; }
 
   // The film's holders that are up, the best to ask last. The subscribers of a `lost` stream all
   // put them in the same order, and so meet again. None is named while more are expected.
@@ -79,6 +83,7 @@ class Servers {
   absl::flat_hash_set<ServerId> distrusted_;
   Rate exposure_on_flash_;
   Time all_up_by_{};
+  Time swamped_until_ = Time::min();
   ServerId messenger_{};
 };
 

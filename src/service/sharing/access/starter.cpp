@@ -158,7 +158,7 @@ class Starter::Trial {
     }
     const HubAccount::Verdict verdict = judge_for_hub(mode, picture, ceiling, terms.scale);
     if (verdict == HubAccount::Verdict::kFull) return Outcome::kNoRoom;
-    if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNoStart;
+    if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNotYet;
     const bool lacks_time = ceiling != Priority::kFailover && !plant_.has_time_to_start();
     const bool yields = !is_hurried(viewer_, now_) && (plant_.is_behind(now_) || lacks_time);
     // A viewer who leaves a crowd takes more of the hub, even if it lands on another's stream.

@@ -13,6 +13,7 @@ class Starter {
     kAsking,     // a server has yet to answer
     kNoRoom,     // on the plant
     kNoStart,    // the plant has room, once those who have just started have their leads
+    kNotYet,     // it has room, but takes no more of the hub's until its peers have heard
     kNoServer,   // and none was asked
     kGroupFull,  // these three are like kNoRoom and kNoStart, but only the viewer's service group
                  // waits

@@ -11,7 +11,10 @@ constexpr Duration kOrderAgainAfter = 2s;
 constexpr Duration kRebootsYield = 2s;
 
 constexpr Seconds kWorthCorrecting = 0.25;
+constexpr BlockIndex kWorthAPatch = 4;  // as many as a box would renew its command for
 constexpr double kMostDrift = 0.002;
+// No drift, and no wait for a grant, puts a picture so far ahead of the film that it is sent.
+constexpr Seconds kImpossibleGain = 30;
 
 bool is_overbooked(const Plant& plant) {
   return plant.hub().slack(plant.occupancy(), Priority::kControl).time.least() < kOneStream;
@@ -105,6 +108,11 @@ void AccessPolicy::State::open(Time now, ViewerId id, const Title& title, Standi
 
 void AccessPolicy::State::control(Time now, Viewer& viewer, const Command& command) {
   work_.count_request(now);
+  if (!viewer.is_believed && command.renews) {
+    viewer.command = command.number;
+    return effects_.granted(now, viewer.id, viewer.command);
+  }
+  viewer.is_believed = true;
   if (rides_on(now, viewer, command)) return;
   // What it was being sent is of no more use, and it asks again as if its node had failed.
   if (command.ends_outage && viewer.admitted) {
@@ -172,14 +180,15 @@ void AccessPolicy::State::stood_still(Duration pause) {
 // otherwise would cost others their streams, and is believed no further.
 void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
   if (!viewer.plays()) return;
+  const Seconds ahead = viewer.film->timeline.time_of(frame) - viewer.position(now);
+  if (ahead > kImpossibleGain && !viewer.request) return disbelieve(now, viewer);
   viewer.shows = true;
   if (std::exchange(viewer.may_have_stood, 0) > 0) {
     plant_.transport().show(rider_of(viewer.id), viewer.picture);
   }
   const Seconds elapsed = to_seconds(now - viewer.since);
   const Seconds may_gain = viewer.may_gain + kMostDrift * elapsed;
-  const Seconds gain = std::clamp(viewer.film->timeline.time_of(frame) - viewer.position(now),
-                                  -elapsed - kLead, may_gain);
+  const Seconds gain = std::clamp(ahead, -elapsed - kLead, may_gain);
   if (std::abs(gain) <= kWorthCorrecting) return;
   viewer.may_gain = may_gain - std::max(0.0, gain);
   starter_.set_course(viewer, Mode::kPlay, viewer.picture + gain, now);
@@ -192,6 +201,33 @@ void AccessPolicy::State::correct(Time now, Viewer& viewer, FrameIndex frame) {
     if (limits_.short_of_time && viewer.outrun_by() > 0) viewer.note_overflow(now);
     changed(*viewer.film, now);
   }
+}
+
+// Its box cannot show what it is sent, and starves. Each renewal or flight would then take a stream
+// at yet another place, out of the room for a failure. So it stands until its next control.
+void AccessPolicy::State::disbelieve(Time now, Viewer& viewer) {
+  const Timeline& timeline = viewer.film->timeline;
+  const FrameIndex frame = timeline.extent.clamp(timeline.frame_at(viewer.position(now)));
+  viewer.is_believed = false;
+  requests_.add(viewer,
+                {.command = {viewer.command, Mode::kPause, frame}, .since = now, .turn = now}, now);
+}
+
+// A ride that runs far ahead of its picture goes on through an outage, and leaves a hole that would
+// otherwise be fetched block by block, with no lease, once the picture is upon it.
+void AccessPolicy::State::note_hole(Time now, Viewer& viewer, BlockRange hole) {
+  if (!viewer.plays() || viewer.request) return;
+  const Film& film = *viewer.film;
+  // What is nearer than a lead may be in a start, and its box asks for it in any case.
+  hole = hole & film.coming(viewer.need(), now) &
+         BlockRange{0, film.block_at(viewer.position(now) + viewer.room())};
+  if (hole.size() < kWorthAPatch) return;
+  viewer.settle(now);
+  const bool is_on_its_way = viewer.lacking.intersects(hole) ||
+                             plant_.transport().backlog(rider_of(viewer.id)) > ByteCount{};
+  if (is_on_its_way) return;
+  viewer.missed = hole;
+  changed(*viewer.film, now);
 }
 
 void AccessPolicy::State::describe(Time now, Viewer& viewer, const Box& box) {
@@ -345,7 +381,14 @@ void AccessPolicy::State::on(Time now, ServerId /*server*/, const Granted& grant
 void AccessPolicy::State::on(Time now, ServerId /*server*/, const Denied& denied) {
   Film* film = feeds_.film_of(denied.feed);
   if (film == nullptr) return;
-  if (const auto feed = feeds_.denied(*film, denied, now)) lose(*film, *feed, now);
+  if (const auto feed = feeds_.denied(*film, denied, now)) {
+    const bool lacks_room =
+        denied.reason == Denied::Reason::kFull || denied.reason == Denied::Reason::kBusy;
+    if (lacks_room && feed->priority == Priority::kFailover) {
+      servers_.note_denied_rescue(*film, now);
+    }
+    lose(*film, *feed, now);
+  }
   changed(*film, now);
 }
 

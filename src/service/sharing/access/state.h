@@ -16,6 +16,7 @@ class AccessPolicy::State {
             const Command& command);
   void control(Time now, Viewer& viewer, const Command& command);
   void correct(Time now, Viewer& viewer, FrameIndex frame);
+  void note_hole(Time now, Viewer& viewer, BlockRange hole);
   void describe(Time now, Viewer& viewer, const Box& box);
   void close(Time now, Viewer& viewer);
 
@@ -53,6 +54,7 @@ class AccessPolicy::State {
   void regroup(Film& film, Time now);
   void lose(Film& film, const Feed& feed, Time now);
   bool rides_on(Time now, Viewer& viewer, const Command& command);
+  void disbelieve(Time now, Viewer& viewer);
   void reserve_afresh(Viewer& viewer);
 
   AccessLimits limits_;
