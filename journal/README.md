@@ -77,6 +77,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Racing the ways to repair](racing-the-ways-to-repair.md)
 - [Repair that came twice](repair-that-came-twice.md)
 - [Leaving slack on full nodes and servers](leaving-slack.md)
+- [Flights that only added load, and other bugs behind pinned seeds](flights-that-only-added-load.md)
 - [Why evenings fail, and the cures that were not kept](why-evenings-fail.md)
 - [How much parity a shared stream sends](how-much-parity.md)
 - [Parity with every block, against repair on request](parity-with-every-block.md)

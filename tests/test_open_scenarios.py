@@ -60,9 +60,7 @@ MOST_FAILURES = {
     "open/boxes-reboot-after-a-server-fails": (6, {"resume"}),
     "open/liars-fill-small-servers": (24, {"isolation", "resume", "silence"}),
     "open/lone-node-returns-to-a-scattered-crowd": (23, {"isolation"}),
-    "open/narrowed-link": (2, {"isolation", "refusal"}),
     "open/two-nodes-fill-a-street": (24, {"budget"}),
-    "old-bugs/lone-node-came-back-in-two-slow-waves": (1, {"isolation"}),
 }
 
 
@@ -123,7 +121,6 @@ def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns(tmp_path):
              home=OLD_BUGS)
 
 
-@open_bug("its boxes need more streams than it has")
 def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns_on_every_seed(tmp_path):
     on_every_seed(tmp_path, "lone-node-came-back-in-two-slow-waves", [12], {"isolation"},
                   home=OLD_BUGS)
@@ -154,7 +151,6 @@ def test_controls_do_not_wait_beside_a_lossy_server_while_another_has_room(tmp_p
     scenario(tmp_path, "room-kept-twice-beside-a-lossy-server", [870053], {"refusal"})
 
 
-@open_bug("a box that flees is taken at its word")
 def test_boxes_that_lie_leave_the_servers_room_for_a_failure(tmp_path):
     scenario(tmp_path, "liars-fill-small-servers", range(830010, 830014),
              {"isolation", "resume", "silence"})
@@ -170,17 +166,13 @@ def test_a_cold_start_on_full_servers_keeps_its_promises(tmp_path):
     scenario(tmp_path, "cold-start-on-full-servers", [1200085], {"isolation"})
 
 
-LATE_AFTER_A_WIPE = {5: {"isolation", "silence"}, 7: {"isolation"}, 13: {"isolation"},
-                     27: {"isolation"}, 36: {"isolation"}}
+def test_viewers_of_a_small_lone_server_have_no_gap_soon_after_it_is_wiped(tmp_path):
+    scenario(tmp_path, "wiped-lone-server", range(1, 41), set())
 
 
-@pytest.mark.parametrize(("seeds", "promises"), [
-    ([seed for seed in range(1, 41) if seed not in LATE_AFTER_A_WIPE], set()),
-    *(pytest.param([seed], promises, marks=open_bug("the cause has not been traced"))
-      for seed, promises in LATE_AFTER_A_WIPE.items())])
-def test_viewers_of_a_small_lone_server_have_no_gap_soon_after_it_is_wiped(
-        tmp_path, seeds, promises):
-    scenario(tmp_path, "wiped-lone-server", seeds, promises)
+@open_bug("its node takes film for held that never came")
+def test_a_viewer_of_a_small_lone_server_is_not_left_on_film_that_never_came(tmp_path):
+    scenario(tmp_path, "wiped-lone-server", [1006], {"isolation"})
 
 
 def test_tapping_skip_on_a_slow_line_loses_no_film(tmp_path):
@@ -248,7 +240,6 @@ def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, seed):
     evening(tmp_path, seed, {"isolation"})
 
 
-@open_bug("the causes have not been traced")
 def test_an_evening_with_a_narrowed_link_keeps_its_promises_on_every_seed(tmp_path):
     scenario(tmp_path, "narrowed-link", [890132], {"isolation"})
     on_every_seed(tmp_path, "narrowed-link", [], {"isolation", "refusal"})
