@@ -313,9 +313,9 @@ def test_new_viewers_get_the_new_systems_of_the_same_key(cluster, tmp_path):
 
 FEED_PAST_THE_END = """
 const done = arguments[0];
-const film = { url: location.href, start: 20, length: 60, grows: true };
+const film = { start: 20, length: 60, grows: true };
 window.fetch = async (url) => {
-  if (url.pathname === '/initialization') return new Response('header');
+  if (url === 'initialization') return new Response('header');
   Object.assign(film, { length: 10, grows: false });
   return new Response('no such segment', { status: 404 });
 };
@@ -323,7 +323,12 @@ const track = { getAttribute: (name) => ({ duration: 1, timescale: 1 })[name] ??
                 querySelector: () => track };
 const source = { addSourceBuffer: () => ({ appendBuffer() { this.onupdateend(); } }) };
 import('/feeder.js').then(async ({ Feeder }) => {
-  const feeder = new Feeder({}, source, track, film), stop = new AbortController();
+  const { ProtectedLink } = await import('/protected_link.js');
+  const stop = new AbortController();
+  const link = Object.assign(Object.create(ProtectedLink.prototype), { closed: stop });
+  const fetchBytes = (name, signal) =>
+    link.persist(async () => (await link.fetch(name, { signal })).arrayBuffer(), signal);
+  const feeder = new Feeder({}, source, track, film, fetchBytes);
   await feeder.run(stop.signal, () => feeder.hasAll && stop.abort());
 }).then(() => done('ended'), (error) => done(error.message));
 """
