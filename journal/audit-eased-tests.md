@@ -185,3 +185,25 @@ These changed with a rule of the product, and are accepted.
 
 The RTSP tests moved word for word, but for one that grew stricter.
 The wait for dash.js's end differs from that of 704a9876 only by accepting its own event. The test then seeks to the last frame, and now always asserts that the played range reaches the end.
+
+## Changes to tests since 24e8497e
+
+Another model that had written none of them read each one up to 2680ab31, and ran nothing. The figures are [their author's](flights-that-only-added-load.md).
+No passing test was deleted, marked or reseeded, and no limit was raised. One asks less: since e3ea3675, a title whose recorder stays dead is finished only after `disks-gone`. That is the manual's new rule, and the same pictures are checked. But the title no longer finishes by itself.
+
+| The seeds that pass again by 023fe61e | Verdict |
+|---|---|
+| Flights from swamped servers, liars, and the wait for the hub's word | Cures of traced causes. The first takes a wiped server from 8 seeds of 100 to 1. Its 4 s came from a sweep, in which 2 s failed no seed either |
+| A narrow link, and a rebooted box's lead | Real rules that lower a rate: from 10 seeds of 16 to 2, and from 11 of 80 to 6. The two minutes of doubt rest on one evening, and a lone node was excepted because a test came 0.2 s late |
+| A patch for a hole | The cause is real, but **its four blocks were chosen after a smaller limit turned other seeds**. 2 seeds of 4 still have the gap, so `NearlyFullServersGetTheirViewersBack*` passes partly by luck |
+| `OverloadBySeed` 4, and seed 101 of `FullServers` | No cure is shown. The first was not traced, and seed 103 has the second's bug |
+| `narrowed-link` and `lone-node-came-back-in-two-slow-waves` | Their tests are stricter. But a fall from 2 and 1 seeds of 32 to none is within chance, and the known issues no longer name them |
+
+`MOST_FAILURES` was not lowered, so it would miss the loss of these gains. It allows liars 24 seeds of 32, where 3 of 16 now fail, and rebooted boxes 6, where 1 does.
+
+**`refusal` is not as strict as at 704a9876.** "Full" and waits are judged as then. But a refusal on idle links that said "full", and failed, now says "busy", and passes in two cases:
+
+- Every holder said that it lacked time, and reached 85% of a thread with a failed server's part. With two servers that is 43%, and with three 57%.
+- Every access node of any one hub reached 85%, even if the newcomer's own hub was idle.
+
+One second at that load is enough, from 3 s before the opening to 1 s after the refusal. An access node's own door is judged neither then nor now.
