@@ -191,13 +191,13 @@ The wait for dash.js's end differs from that of 704a9876 only by accepting its o
 Another model that had written none of them read each one up to 2680ab31, and ran nothing. The figures are [their author's](flights-that-only-added-load.md).
 No passing test was deleted, marked or reseeded, and no limit was raised. One asks less: since e3ea3675, a title whose recorder stays dead is finished only after `disks-gone`. That is the manual's new rule, and the same pictures are checked. But the title no longer finishes by itself.
 
-| The seeds that pass again by 023fe61e | Verdict |
+| Seeds that pass at 023fe61e | Verdict |
 |---|---|
 | Flights from swamped servers, liars, and the wait for the hub's word | Cures of traced causes. The first takes a wiped server from 8 seeds of 100 to 1. Its 4 s came from a sweep, in which 2 s failed no seed either |
 | A narrow link, and a rebooted box's lead | Real rules that lower a rate: from 10 seeds of 16 to 2, and from 11 of 80 to 6. The two minutes of doubt rest on one evening, and a lone node was excepted because a test came 0.2 s late |
 | A patch for a hole | The cause is real, but **its four blocks were chosen after a smaller limit turned other seeds**. 2 seeds of 4 still have the gap, so `NearlyFullServersGetTheirViewersBack*` passes partly by luck |
 | `OverloadBySeed` 4, and seed 101 of `FullServers` | No cure is shown. The first was not traced, and seed 103 has the second's bug |
-| `narrowed-link` and `lone-node-came-back-in-two-slow-waves` | Their tests are stricter. But a fall from 2 and 1 seeds of 32 to none is within chance, and the known issues no longer name them |
+| `narrowed-link` and `lone-node-came-back-in-two-slow-waves` | Their tests are stricter. But both were reported to pass before these cures, a fall from 2 and 1 seeds of 32 to none is within chance, and the known issues no longer name them |
 
 `MOST_FAILURES` was not lowered, so it would miss the loss of these gains. It allows liars 24 seeds of 32, where 3 of 16 now fail, and rebooted boxes 6, where 1 does.
 
