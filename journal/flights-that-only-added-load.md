@@ -99,3 +99,25 @@ The third row patched single blocks for small boxes in the middle of an outage, 
 
 In evening 880009 a jump in a title of its own waited 4 s, beside 150 free streams. The first in the queue was waiting for the hub's next word, which was filed as a wait for a start. Nobody may pass such a one for a start.
 That wait now has its own name, and holds up only those who take more of the hub. `OverloadBySeed` 4 passes again with the last two changes, which we did not trace, and take for chance.
+
+## Where it stands
+
+"Before" is 704a9876, or else the first row of a table above. Seeds from 101 on are fresh: no option was chosen on them.
+
+| Scenario | Seeds that failed before | Now |
+|---|---|---|
+| `wiped-lone-server` | 5 of 1 to 40; 8 of 100 | None of 1 to 40; 1 of 1001 to 1100 |
+| `liars-fill-small-servers`, 1 to 32 | 24 | 4 |
+| `box-starts-on-a-narrow-node`, 1 to 32 | 5 | 1 |
+| Evening 940193, with other seeds | 10 of 16 | 1 of 24 fresh ones |
+| `boxes-reboot-after-a-server-fails`, 1 to 32 | 6 | 1 |
+| `narrowed-link`, 1 to 32 and 101 to 132 | 2 and none | None and 2 |
+| `lone-node-came-back-in-two-slow-waves`, 1 to 32 and 101 to 148 | 1 and 5 | None and 6 |
+
+**The last two are no better.** Their first 32 seeds now pass by chance, as does seed 101 of `node-dies-in-a-storm-on-full-servers`, which fails on 1 of the next 60. Each lost its mark, and has a new test that is expected to fail.
+Their counts went, since a test that needs all of the same seeds to pass is stricter.
+
+On seed 1006 of `wiped-lone-server` a node fetches one viewer's film block by block for five seconds, with no lease. We think that a hold claims film that never came, as [seen before](leads-that-were-never-built.md#where-it-stands).
+`BookedTime.ALoneNodeServesAStormWithin20SecondsOfASlowSpell` had come to pass on its 16 seeds before any of this, and we did not trace why.
+
+**The pins are still brittle.** A test that needs 32 seeds of a scenario that fails on 2% turns at about every second change of a message's size.

@@ -56,9 +56,9 @@ def on_every_seed(folder, name, pinned, promises, home=OPEN):
 # How many of SEEDS break these promises. A count may only fall. Cases that fail on all have none.
 MOST_FAILURES = {
     "open/box-is-admitted-as-film-is-lost": (3, {"isolation"}),
-    "open/box-starts-on-a-narrow-node": (5, {"isolation"}),
-    "open/boxes-reboot-after-a-server-fails": (6, {"resume"}),
-    "open/liars-fill-small-servers": (24, {"isolation", "resume", "silence"}),
+    "open/box-starts-on-a-narrow-node": (1, {"isolation"}),
+    "open/boxes-reboot-after-a-server-fails": (1, {"resume"}),
+    "open/liars-fill-small-servers": (4, {"isolation", "resume", "silence"}),
     "open/lone-node-returns-to-a-scattered-crowd": (23, {"isolation"}),
     "open/two-nodes-fill-a-street": (24, {"budget"}),
 }
@@ -126,6 +126,12 @@ def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns_on_every_see
                   home=OLD_BUGS)
 
 
+@open_bug("its boxes need more streams than it has")
+def test_the_last_box_resumes_in_time_when_a_full_lone_node_returns_on_a_further_seed(tmp_path):
+    scenario(tmp_path, "lone-node-came-back-in-two-slow-waves", [118], {"isolation"},
+             home=OLD_BUGS)
+
+
 @pytest.mark.parametrize("seed", [830150, 830151])
 def test_boxes_that_reboot_just_after_a_server_fails_resume_in_time(tmp_path, seed):
     evening(tmp_path, seed, {"resume"})
@@ -154,6 +160,11 @@ def test_controls_do_not_wait_beside_a_lossy_server_while_another_has_room(tmp_p
 def test_boxes_that_lie_leave_the_servers_room_for_a_failure(tmp_path):
     scenario(tmp_path, "liars-fill-small-servers", range(830010, 830014),
              {"isolation", "resume", "silence"})
+
+
+@open_bug("the cause has not been traced")
+def test_boxes_that_lie_leave_the_servers_room_for_a_failure_on_every_seed(tmp_path):
+    on_every_seed(tmp_path, "liars-fill-small-servers", [1], {"isolation", "resume", "silence"})
 
 
 @open_bug("film is dropped before its repair is asked for")
@@ -243,6 +254,12 @@ def test_an_evening_with_a_narrowed_link_keeps_its_promises(tmp_path, seed):
 def test_an_evening_with_a_narrowed_link_keeps_its_promises_on_every_seed(tmp_path):
     scenario(tmp_path, "narrowed-link", [890132], {"isolation"})
     on_every_seed(tmp_path, "narrowed-link", [], {"isolation", "refusal"})
+
+
+@open_bug("the causes have not been traced")
+@pytest.mark.parametrize(("seed", "promise"), [(103, "isolation"), (113, "refusal")])
+def test_a_narrowed_link_keeps_its_promises_on_further_seeds(tmp_path, seed, promise):
+    scenario(tmp_path, "narrowed-link", [seed], {promise})
 
 
 @open_bug("its synch buffer holds only a second for each stream")
