@@ -50,3 +50,15 @@ No claim has been shrunk, since that needs ten passes on the smaller one with th
 - **Our own.** We first removed a passed test's folder. pytest then gave its name to the next test, which named its film after the folder, and ingest refused it. The folder is now emptied and kept.
 - **A test of a removed voter** timed out. It leaves a recorder dead, and a title with a gap [now waits for that recorder](a-gap-is-mended.md).
 - **Pinned simulations.** A few more bytes in a message move simulated times by 20 µs, and that turned ten cases whose scenarios had a real bug on a few seeds in a hundred. Counting failures in place of pinning seeds was proposed, and refused: it would let a seed that passes today fail.
+
+## The first whole run
+
+It was in a fresh clone of b82c9483, on 32 cores. The builds took 7 minutes on a partly warm cache, and the 4,209 untimed tests passed in 7.6. Lint passed. The tree held 11.7 GB late in the timed tests, which is too near the 12 that are checked for.
+
+**The run failed.** For about five minutes the host took most of the processor time, 86% when we looked. 15 of the 584 timed tests failed, all of which were running then. Clusters did not start, and the store did not answer.
+One more timed out: Debian's `ffmpeg` hung in libx265 while it made a test's film. We did not trace that. It may be a race in x265's thread pool, which pinning could make likelier, and ingest uses the same library.
+All 16 were run once more when the host was quiet, unchanged, and passed.
+
+Cores of its own do not protect a test from the host. Waiting for a quiet host before the timed tests was not built, and would not have helped here.
+Without the hang the timed tests would have taken about 25 minutes, so **the aim of 20 for the whole run is missed by far**. The machine was about two thirds idle meanwhile, so smaller claims are the next step.
+Of the untimed tests, the simulations under AddressSanitizer take most: 4,700 core-seconds.
