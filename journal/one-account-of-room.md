@@ -79,6 +79,9 @@ Friday's ramp (`bench/friday build/kvod ramp`) was **run** three times each, in 
 
 Every promise held. The first old run had a disturbed host. Over the whole run the new code took 2.4% more processor time at the median, so a cost of 1 to 4% is not ruled out.
 
+The whole friday-thin was **run** once, on b82c9483 and the new seed 7211. It kept every promise and met its targets: 69,993 viewers on 21,370 server streams, with 2 refusals and no stall or gap.
+At p99, controls took 132 ms and failover 473 ms. The machine used 11.9 cores on average, ramp included. No old program ran beside it.
+
 ## What failed, and wrong guesses
 
 - A restarted node let newcomers into a group, since its peers learned of the restart only from a report on that group, and it had nothing to report. The table now tells every page.
