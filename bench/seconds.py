@@ -39,6 +39,18 @@ def read_nodes(out: Path, figures: BySecond, events: BySecond) -> None:
             events[second].update({f"{role[0]}.{name}": n for name, n in line["events"].items()})
 
 
+def read_waits(out: Path) -> Counter[str]:
+    """The seconds that controls waited at the access nodes, by cause."""
+    waits = Counter[str]()
+    for log in (out / LOGS).glob("access*.usage.jsonl"):
+        before = Counter[str]()
+        for line in map(json.loads, log.read_text().splitlines()):
+            totals = Counter(line.get("control_wait_s"))
+            waits += totals - before
+            before = totals
+    return waits
+
+
 def brief(number: float) -> str:
     for unit, size in (("M", 1e6), ("k", 1e3)):
         if number >= size:

@@ -172,6 +172,7 @@ class TestBench final : public daemon::Harness {
                     {"titles", link_.take_titles()},
                     {"levels", levels_in(status)},
                     {"events", events_since(last_status_, status)},
+                    {"control_wait_s", status.value("/policy/control_wait_s"_json_pointer, Json())},
                     {"state", state_in(status)},
                     {"buffer_s", std::exchange(most_buffered_, status.value("buffered", 0.0))}};
     usage_file_ << line.dump() << '\n' << std::flush;

@@ -275,6 +275,7 @@ AccessFigures AccessPolicy::figures(Time now) const {
           .merges = state_->regrouper_.merges().merged(),
           .merges_failed = state_->regrouper_.merges().failed(),
           .delayed_controls = state_->requests_.delayed(),
+          .waited = state_->requests_.waited(),
           .longest_turn = to_seconds(state_->work_.longest_turn())};
 }
 

@@ -10,6 +10,7 @@
 #include "service/capacity/repair_share.h"
 #include "service/sharing/messages.h"
 #include "service/sharing/reading.h"
+#include "service/sharing/wait_cause.h"
 
 namespace kvod::sharing {
 
@@ -124,6 +125,7 @@ struct AccessFigures {
   std::uint64_t merges = 0;
   std::uint64_t merges_failed = 0;
   std::uint64_t delayed_controls = 0;
+  WaitTimes waited{};
   Seconds longest_turn = 0;  // of its policy so far, as reckoned from a count of the work
 };
 

@@ -73,6 +73,8 @@ TEST_F(Hub, ABoxThatHasLostItsFilmIsSentItAgainByANodeThatIsBusyButPunctual) {
   region.press(0, 104, Mode::kPlay, 500);
   region.run(1s);
   ASSERT_EQ(policy.figures(region.now).waiting_controls, 1);
+  EXPECT_NEAR(policy.figures(region.now).waited[raw(WaitCause::kBookedTime)], 1, 0.1);
+  EXPECT_EQ(policy.figures(region.now).waited[raw(WaitCause::kLink)], 0);
 
   Region::Watcher& starved = watcher(0, 1);
   const FrameIndex frame = kFilm.timeline.frame_at(starved.picture->position_at(region.now) - 1.8);

@@ -79,6 +79,8 @@ struct Request {
   bool crowded_out = false;
   bool has_room_on_servers = false;  // they keep it for this screen, from other newcomers
   bool lacks_server = false;         // when it last waited
+  std::optional<WaitCause> cause;    // that its last try met; absent if it was only not its turn
+  Time tried_at = kNever;
   enum class State : std::uint8_t { kNew, kAsking, kWaiting } state = State::kNew;
   // Kept for it while it asks a server, or the server's start could be wasted.
   capacity::Lease plant;

@@ -149,8 +149,9 @@ HubAccount::Verdict HubAccount::judge(const Occupancy& before, const Occupancy& 
   test_budget(&Slack::link);
   test(told.if_none_share, was.if_none_share, left.if_none_share);
   // A newcomer's processor time has been judged at the door, where a refusal costs less.
-  if (priority != Priority::kNewcomer) test_budget(&Slack::time);
-  return verdict;
+  if (verdict == Verdict::kFull || priority == Priority::kNewcomer) return verdict;
+  test_budget(&Slack::time);
+  return verdict == Verdict::kFull ? Verdict::kNoTime : verdict;
 }
 
 double HubAccount::without_flash_elsewhere(TitleId title) const {

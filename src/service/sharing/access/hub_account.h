@@ -17,6 +17,7 @@ class HubAccount {
     kFits,
     kNotYet,  // the peers must first hear what this node has taken so far
     kFull,
+    kNoTime,  // of the processors
   };
 
   // Of any slack, what a node with so many peers may spend between two reports.

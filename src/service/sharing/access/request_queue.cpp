@@ -36,6 +36,7 @@ void RequestQueue::add(Viewer& viewer, Request request, Time now) {
   if (viewer.request) {
     request.priority = viewer.request->priority;
     request.turn = viewer.request->turn;
+    count_wait(*viewer.request, now);
     withdraw(viewer);
   }
   if (request.priority == Priority::kFailover) guests_settle_at_ = now + kGuestsSettleIn;
@@ -44,6 +45,7 @@ void RequestQueue::add(Viewer& viewer, Request request, Time now) {
 }
 
 void RequestQueue::hold(Viewer& viewer, Request request, Time now) {
+  request.tried_at = now;
   viewer.request = std::move(request);
   wait(viewer, Outcome::kNoStart, false, now);
 }
@@ -141,11 +143,20 @@ bool RequestQueue::is_first_in_group(const Viewer& viewer, const FirstByGroup& f
          key_of(viewer) <= first->second || !queue_.contains(first->second);
 }
 
+void RequestQueue::count_wait(Request& request, Time now) {
+  const Time since = std::exchange(request.tried_at, now);
+  if (since < now && request.priority != Priority::kNewcomer) {
+    waited_.at(raw(request.cause.value_or(firsts_cause_))) += to_seconds(now - since);
+  }
+  request.cause = WaitCause::kServer;  // unless its try meets an obstacle at this node
+}
+
 // Returns whether it got anywhere.
 bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time now) {
   const Film& film = *viewer.film;
   work_.add(kPiecesPerAttempt + film.holds.size() + 4 * (film.feeds.size() + film.streams.size()));
   Request& request = *viewer.request;
+  count_wait(request, now);
   const Key key = key_of(viewer);
   // One who outranks the feed that was denied may still ask for itself.
   const bool turned_away = denial && denial->priority <= Starter::priority_at_servers(viewer);
@@ -230,6 +241,7 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
   } else if (outcome != Outcome::kNoServer && key <= first_for_plant_.value_or(key)) {
     first_for_plant_ = key;
     first_awaits_ = outcome;
+    firsts_cause_ = request.cause.value_or(firsts_cause_);
   }
   // Otherwise all nodes are alike, and a control that moved would spend a peer's room for a
   // failure.

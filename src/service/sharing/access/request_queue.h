@@ -55,6 +55,7 @@ class RequestQueue {
   Rate room() const;
   std::size_t waiting() const { return queue_.size(); }
   std::uint64_t delayed() const { return delayed_; }
+  const WaitTimes& waited() const { return waited_; }
 
  private:
   using Key = std::tuple<Priority, bool, Time, ViewerId>;
@@ -77,6 +78,7 @@ class RequestQueue {
   static Key key_of(const Viewer& viewer);
 
   bool attempt(Viewer& viewer, std::optional<Denial> denial, Time now);
+  void count_wait(Request& request, Time now);
   void retry_answered(Time now);
   // Returns whether the round goes on.
   bool step(Round& round, Time now);
@@ -102,6 +104,7 @@ class RequestQueue {
   Rate room_after_round_;
   std::optional<Key> first_for_plant_;
   Starter::Outcome first_awaits_ = Starter::Outcome::kNoStart;
+  WaitCause firsts_cause_ = WaitCause::kStarts;
   FirstByGroup first_for_group_;
   FirstByGroup first_to_start_in_group_;
   Key resume_from_{};
@@ -114,6 +117,7 @@ class RequestQueue {
   bool sat_out_ = false;  // in the last round, those who wait for a server
   std::vector<Result> results_;
   std::uint64_t delayed_ = 0;
+  WaitTimes waited_{};
 };
 
 }  // namespace kvod::sharing

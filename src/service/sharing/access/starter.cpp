@@ -149,23 +149,30 @@ class Starter::Trial {
     book_streams(timetable);
     viewer_.asks = budget.book({Plant::asks_of(viewer_, mode)});
     rise_ = budget.reserved() - before_;
-    if (const auto obstacle = judge_for_service_group(mode, picture, start, terms)) return obstacle;
+    if (const auto obstacle = judge_for_service_group(mode, picture, start, terms)) {
+      return blame(WaitCause::kServiceGroup, *obstacle);
+    }
     // A picture that stands still never waits behind the room for a failure.
     const Priority ceiling = viewer_.request->still ? Priority::kFailover : ceiling_of(viewer_);
-    if (!budget.admits(ceiling, before_)) return Outcome::kNoRoom;
+    if (!budget.admits(ceiling, before_)) return blame(WaitCause::kLink, Outcome::kNoRoom);
     if (terms.scale > 1 && rise_ > Rate{} && budget.free_for(ceiling) < (terms.scale - 1) * rise_) {
-      return Outcome::kNoRoom;
+      return blame(WaitCause::kLink, Outcome::kNoRoom);
     }
+    using enum HubAccount::Verdict;
     const HubAccount::Verdict verdict = judge_for_hub(mode, picture, ceiling, terms.scale);
-    if (verdict == HubAccount::Verdict::kFull) return Outcome::kNoRoom;
-    if (verdict == HubAccount::Verdict::kNotYet) return Outcome::kNotYet;
-    const bool lacks_time = ceiling != Priority::kFailover && !plant_.has_time_to_start();
-    const bool yields = !is_hurried(viewer_, now_) && (plant_.is_behind(now_) || lacks_time);
+    if (verdict == kFull) return blame(WaitCause::kLink, Outcome::kNoRoom);
+    if (verdict == kNoTime) return blame(WaitCause::kBookedTime, Outcome::kNoRoom);
+    if (verdict == kNotYet) return blame(WaitCause::kPeers, Outcome::kNotYet);
     // A viewer who leaves a crowd takes more of the hub, even if it lands on another's stream.
     const bool takes_more = rise_ > Rate{} || (reserves_more_ && !viewer_.restores_film());
-    if ((takes_more && !terms.may_take) || (rise_ > Rate{} && budget.is_overdrawn()) ||
-        (start && (!terms.may_start || yields || !budget.can_start(*start)))) {
-      return Outcome::kNoStart;
+    if ((takes_more && !terms.may_take) || (start && !terms.may_start)) {
+      return blame(std::nullopt, Outcome::kNoStart);
+    }
+    if (rise_ > Rate{} && budget.is_overdrawn()) {
+      return blame(WaitCause::kStarts, Outcome::kNoStart);
+    }
+    if (const auto cause = start ? obstacle_to_start(*start, ceiling) : std::nullopt) {
+      return blame(cause, Outcome::kNoStart);
     }
     return std::nullopt;
   }
@@ -179,6 +186,22 @@ class Starter::Trial {
   }
 
  private:
+  Outcome blame(std::optional<WaitCause> cause, Outcome outcome) {
+    viewer_.request->cause = cause;
+    return outcome;
+  }
+
+  std::optional<WaitCause> obstacle_to_start(capacity::StartRate start, Priority ceiling) const {
+    if (!is_hurried(viewer_, now_)) {
+      if (ceiling != Priority::kFailover && !plant_.has_time_to_start()) {
+        return plant_.is_strained() ? WaitCause::kLateness : WaitCause::kBookedTime;
+      }
+      if (plant_.is_behind(now_)) return WaitCause::kFilmBehind;
+    }
+    if (!plant_.budget().can_start(start)) return WaitCause::kStarts;
+    return std::nullopt;
+  }
+
   void book_streams(const Timetable& streams) {
     plant_.book(viewer_, viewer_.route, streams, now_);
     plant_.book(viewer_, route_, streams, now_);
