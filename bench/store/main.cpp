@@ -16,6 +16,7 @@ struct Evening {
   Seconds rest = 30;
   Seconds compaction = 0;
   Seconds death = 0;
+  std::vector<double> paces;
 };
 
 void sleep_for(Seconds time) { std::this_thread::sleep_for(to_duration(time)); }
@@ -34,6 +35,12 @@ class Bench {
     measure("ramp", [&] { sleep_for(evening.ramp + 1); });
     all_waits_.clear();
     measure("rest", [&] { sleep_for(evening.rest); });
+    for (const double pace : evening.paces) {
+      savers_.set_pace(to_duration(10 / pace));
+      sleep_for(10);
+      savers_.take_tally();
+      measure(fmt::format("x {}", pace), [&] { sleep_for(10); });
+    }
     if (evening.compaction > 0) {
       measure("compact", [&] {
         Client client(store_.config(), kPatience);
@@ -147,6 +154,8 @@ int run_bench(int argc, char** argv) {
                      "Boxes come in these seconds and back off, and only the faults below");
   app.add_option("--compaction", evening.compaction, "Seconds after a compaction")->needs(ramp);
   app.add_option("--death", evening.death, "Seconds after the leader's death")->needs(ramp);
+  app.add_option("--paces", evening.paces);
+  app.add_flag("--reports", size.reports);
   bool shows_parts = false;
   app.add_flag("--parts", shows_parts, "Also give p99 for each thirtieth of a phase");
   CLI11_PARSE(app, argc, argv);

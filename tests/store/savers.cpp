@@ -23,6 +23,8 @@ class Savers::Box {
   }
 
  private:
+  static constexpr std::uint64_t kSavesForAReport = SessionReport::kEvery / 10s;
+
   void ask(Time now) {
     if (tries_ == 0) asked_ = now;
     const int repeats = static_cast<int>(tries_++);
@@ -54,6 +56,7 @@ class Savers::Box {
     all_.tally_.lost += got.places.frame() == position_ && got.bookmarks == bookmarks_ ? 0 : 1;
     recalled_ = true;
     saves_ = 0;
+    began_ = date_now();
     go_on(now);
   }
 
@@ -63,12 +66,32 @@ class Savers::Box {
     bookmarking() ? bookmarks_.push_back(frame_) : void(position_ = frame_);
     ++frame_;
     ++saves_;
-    if ((frame_ + home_) % all_.size_.reboot_every == 0 ||
-        (session_ < session_wanted_ && saves_ > 1)) {
+    const bool reboots = (frame_ + home_) % all_.size_.reboot_every == 0 ||
+                         (session_ < session_wanted_ && saves_ > 1);
+    if (all_.size_.reports && (reboots || (frame_ + home_) % kSavesForAReport == 0)) {
+      report(reboots ? SessionEnd::kQuit : SessionEnd::kNotYet);
+    }
+    if (reboots) {
       recalled_ = false;
       ++session_;
     }
     go_on(asked_ + all_.size_.save_every);
+  }
+
+  void report(SessionEnd end) {
+    const Date date = date_now();
+    const auto node = static_cast<std::uint32_t>(home_ % all_.nodes_.size());
+    const SessionReport report{
+        .name = {viewing_.subscriber, session_, began_},
+        .title = "A film of the evening",
+        .film_id = "PROVIDER.com/TITL0000000000000001",
+        .age = date - began_,
+        .watched = date - began_,
+        .end = end,
+        .sent_by_stay = {{began_, date - began_}},
+        .presence = {
+            .opened = began_, .node = AccessId{node}, .arrived = began_, .play = {{began_, date}}}};
+    all_.nodes_[node]->report(report, [this](Time) { ++all_.tally_.reports; });
   }
 
   void go_on(Time when) {
@@ -91,6 +114,7 @@ class Savers::Box {
   FrameIndex frame_ = 1;
   std::uint64_t request_ = 0;
   std::size_t tries_ = 0;
+  Date began_;
   Time asked_;
   Duration answer_time_{};
   std::optional<FrameIndex> position_;  // as acknowledged
@@ -129,6 +153,10 @@ void Savers::await_reboots() {
   await([this] {
     return on_loop([this] { return std::ranges::all_of(boxes_, &Box::has_rebooted); });
   });
+}
+
+void Savers::set_pace(Duration save_every) {
+  on_loop([&] { size_.save_every = save_every; });
 }
 
 Savers::Tally Savers::take_tally() {

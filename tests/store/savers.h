@@ -23,10 +23,12 @@ class Savers {
     // If set, boxes come over this time, and repeat as real ones do: backing off, twice through
     // their own node, and then through its peer and their own in turn.
     std::optional<Duration> evening;
+    bool reports = false;  // each session is reported as often as a node does it, and at its end
   };
   struct Tally {
     std::vector<Seconds> save_waits;
     std::vector<Seconds> recall_waits;
+    std::uint64_t reports = 0;  // that were stored
     std::uint64_t lost = 0;  // recalls that differed from what was acknowledged, and saves refused
   };
 
@@ -35,6 +37,7 @@ class Savers {
 
   // Blocks until every box has saved and rebooted since the call.
   void await_reboots();
+  void set_pace(Duration save_every);
   Tally take_tally();  // since the last call
 
  private:

@@ -5,6 +5,7 @@
 
 #include "service/store/etcd/claims.h"
 #include "service/store/etcd/kv_codec.h"
+#include "service/store/etcd/under_deed.h"
 #include "service/store/format/keys.h"
 
 namespace kvod::store {
@@ -256,12 +257,23 @@ Client::Word Client::seek_second_word(const Claims& claims, std::size_t bytes) {
   return denied ? Word::kDenied : Word::kSilence;
 }
 
-// Before 3.4.42, a leader that was paused or deposed can answer a mere read from the past. A branch
-// that is never taken makes this a write, which is ordered by the log.
-kv::TransactionResult Client::commit_message(kv::Transaction& request) {
+// Before 3.4.42, a leader that was paused or deposed can answer a mere read from the past. An erase
+// of nothing, even in a branch that is not taken, makes this a write, which is ordered by the log.
+kv::TransactionResult Client::transact_under_deed(kv::Transaction& request, Path path) {
   ensure(request.compare().empty() && request.failure().empty(), "a commit has no conditions");
-  request.add_failure()->mutable_erase()->set_key("none");
-  return transact(request);
+  if (deed_) put_under_deed(request, *deed_);
+  if (path == Path::kThroughLog) request.add_failure()->mutable_erase()->set_key("none");
+  kv::TransactionResult answer = transact(request);
+  if (deed_) settle_under_deed(request, answer, *deed_);
+  return answer;
+}
+
+kv::TransactionResult Client::commit_message(kv::Transaction& request) {
+  return transact_under_deed(request, Path::kThroughLog);
+}
+
+kv::TransactionResult Client::look_up_message(kv::Transaction& request) {
+  return transact_under_deed(request, Path::kPastLog);
 }
 
 Client::Committed Client::commit(std::vector<Json> operations) {
@@ -271,8 +283,8 @@ Client::Committed Client::commit(std::vector<Json> operations) {
 }
 
 Json Client::look_up(std::vector<Json> reads) {
-  const kv::Transaction request = to_transaction({{"success", std::move(reads)}});
-  return std::move(to_gateway_spelling(transact(request))["responses"]);
+  kv::Transaction request = to_transaction({{"success", std::move(reads)}});
+  return std::move(to_gateway_spelling(look_up_message(request))["responses"]);
 }
 
 std::optional<Entry> Client::read(std::string_view key) {
@@ -343,6 +355,12 @@ void Client::watch(std::string_view prefix, WatchCursor& cursor,
     move_on();
     throw;
   }
+}
+
+Deed read_deed(Client& client, std::uint32_t group, std::size_t groups) try {
+  return decode_deed(client.read(kDeedKey).value_or(Entry{}).value, group, groups);
+} catch (const Moved& moved) {
+  return decode_deed(moved.deed.stored, group, groups);
 }
 
 }  // namespace kvod::store

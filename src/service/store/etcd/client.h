@@ -5,6 +5,7 @@
 
 #include "service/store/etcd/member_link.h"
 #include "service/store/etcd/watch_cursor.h"
+#include "service/store/slices/deed.h"
 
 namespace kvod::store {
 
@@ -25,6 +26,11 @@ class Client {
   static Client of_member(const StoreConfig& config, std::size_t member, Duration patience,
                           std::stop_token stop = {});
 
+  // From now on commits, look-ups and scans happen only while the group has this deed, and throw
+  // Moved otherwise. Whoever writes a subscriber's keys must hold one.
+  void hold(std::optional<Deed> deed) { deed_ = std::move(deed); }
+  const std::optional<Deed>& deed() const { return deed_; }
+
   // Turns to the next member, as when this one has given a damaged value.
   void move_on();
 
@@ -36,6 +42,7 @@ class Client {
   kv::TransactionResult commit_message(kv::Transaction& request);
   // Results for a few get()s, which bypass Raft's log, and so may be a little behind.
   Json look_up(std::vector<Json> reads);
+  kv::TransactionResult look_up_message(kv::Transaction& request);
   std::optional<Entry> read(std::string_view key);
 
   // Visits every key under `prefix` as it was at `revision` (0 for now), and returns that revision.
@@ -71,6 +78,8 @@ class Client {
   auto call_until(Time give_up, std::size_t bytes, const Ask& ask);
   kv::TransactionResult transact_until(Time give_up, const kv::Transaction& request);
   kv::TransactionResult transact(const kv::Transaction& request);
+  enum class Path : std::uint8_t { kThroughLog, kPastLog };
+  kv::TransactionResult transact_under_deed(kv::Transaction& request, Path path);
   Word seek_second_word(const Claims& claims, std::size_t bytes);
   bool bears_out(std::size_t member, const Claims& claims, Duration allowed);
   void check_soundness();
@@ -85,6 +94,10 @@ class Client {
   Deadline witness_deadline_;
   std::size_t silences_ = 0;  // since the last answer, in however many calls
   std::stop_token stop_;
+  std::optional<Deed> deed_;
 };
+
+// Whatever deed the client holds. `groups` is as for decode_deed().
+Deed read_deed(Client& client, std::uint32_t group, std::size_t groups);
 
 }  // namespace kvod::store

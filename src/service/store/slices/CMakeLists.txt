@@ -1,0 +1,1 @@
+kvod_library(store_slices USES kvod_store_format)
