@@ -186,11 +186,15 @@ def test_a_real_film_is_ingested_and_takes_the_top_rank(tmp_path):
     assert titles.most_common(1)[0][0] == "real-1"
 
 
-def test_ctrl_c_leaves_no_process_behind(tmp_path):
-    run, _ = start_run(tmp_path, *settings("duration_s=600"))
+def test_roles_have_their_own_cores_and_ctrl_c_leaves_no_process_behind(tmp_path):
+    run, _ = start_run(tmp_path, "--cores=boxes=1", *settings("duration_s=600"))
     children = Path(f"/proc/{run.pid}/task/{run.pid}/children").read_text().split()
     assert len(children) == 11
     assert "viewers" in run.stdout.readline()
+    *rest, last = sorted(os.sched_getaffinity(0))
+    for child in children:
+        role = Path(f"/proc/{child}/cmdline").read_text().split("\0")[1]
+        assert sorted(os.sched_getaffinity(int(child))) == ([last] if role == "boxes" else rest)
     run.send_signal(signal.SIGINT)
     run.communicate(timeout=60)
     assert run.returncode == 1

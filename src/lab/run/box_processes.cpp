@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <fstream>
-#include <thread>
 
 #include "lab/run/private_network.h"
 
@@ -23,28 +22,28 @@ std::string last_line(const std::filesystem::path& log) {
 
 }  // namespace
 
-std::vector<std::uint32_t> box_host_ips(const Scenario& scenario, const RunOptions& options) {
+std::vector<std::uint32_t> box_host_ips(const Scenario& scenario, const RunOptions& options,
+                                        const CorePlan& cores) {
   const double needed = scenario.viewers() *
                         std::max(1 / kSeatsPerHost, scenario.catalog.bitrate_kbps / kKbpsPerHost);
-  const double cores = std::thread::hardware_concurrency();
+  const auto most = static_cast<double>(cores.cores_of(Role::kBoxes).size());
   const int count = options.box_hosts > 0
                         ? options.box_hosts
-                        : static_cast<int>(std::clamp(std::ceil(needed), 1.0, cores));
+                        : static_cast<int>(std::clamp(std::ceil(needed), 1.0, most));
   return PrivateNetwork::box_ips(count);
 }
 
 BoxProcesses::BoxProcesses(const cluster::Cluster& cluster, const RunOptions& options,
-                           const std::vector<std::uint32_t>& ips, std::int64_t start_unix_s) {
+                           const CorePlan& cores, const std::vector<std::uint32_t>& ips,
+                           std::int64_t start_unix_s) {
   for (std::size_t index = 0; index < ips.size(); ++index) {
-    std::vector<std::string> arguments = {cluster::this_program(),
-                                          "boxes",
-                                          "--cluster=" + cluster.file.string(),
-                                          "--out=" + options.out.string(),
-                                          fmt::format("--host={}", index),
-                                          fmt::format("--hosts={}", ips.size()),
-                                          fmt::format("--start={}", start_unix_s),
-                                          fmt::format("--verify={}", options.verified_share),
-                                          "--ip=" + Address{ips[index]}.host()};
+    std::vector<std::string> arguments = cores.confinement(Role::kBoxes);
+    arguments.insert(
+        arguments.end(),
+        {cluster::this_program(), "boxes", "--cluster=" + cluster.file.string(),
+         "--out=" + options.out.string(), fmt::format("--host={}", index),
+         fmt::format("--hosts={}", ips.size()), fmt::format("--start={}", start_unix_s),
+         fmt::format("--verify={}", options.verified_share), "--ip=" + Address{ips[index]}.host()});
     std::ranges::copy(options.scenario_arguments, std::back_inserter(arguments));
     const std::filesystem::path logs = cluster.log_file({}).parent_path();
     hosts_.emplace_back(arguments, logs / fmt::format("boxes-{}.log", index));

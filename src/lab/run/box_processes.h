@@ -4,18 +4,20 @@
 
 #include "lab/hosts/box_host.h"
 #include "lab/hosts/json_tail.h"
+#include "lab/run/core_plan.h"
 #include "lab/run/run.h"
 #include "operate/cluster/process.h"
 
 namespace kvod::lab {
 
 // An address in the private network for each of the box hosts that a run needs.
-std::vector<std::uint32_t> box_host_ips(const Scenario& scenario, const RunOptions& options);
+std::vector<std::uint32_t> box_host_ips(const Scenario& scenario, const RunOptions& options,
+                                        const CorePlan& cores);
 
 // A run's `kvod boxes` processes.
 class BoxProcesses {
  public:
-  BoxProcesses(const cluster::Cluster& cluster, const RunOptions& options,
+  BoxProcesses(const cluster::Cluster& cluster, const RunOptions& options, const CorePlan& cores,
                const std::vector<std::uint32_t>& ips, std::int64_t start_unix_s);
 
   HostProgress progress();

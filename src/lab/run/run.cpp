@@ -27,18 +27,19 @@ constexpr Seconds kReportsAreIn = 0.3;  // into each second, the nodes have writ
 // The run itself, once the cluster is up.
 class Run {
  public:
-  Run(const Scenario& scenario, const RunOptions& options, cluster::LocalCluster& nodes)
+  Run(const Scenario& scenario, const RunOptions& options, const CorePlan& cores,
+      cluster::LocalCluster& nodes)
       : scenario_(scenario),
         nodes_(nodes),
         history_(options.out, "nodes"),
-        faults_(scenario.faults, nodes, box_host_ips(scenario, options),
+        faults_(scenario.faults, nodes, box_host_ips(scenario, options, cores),
                 [this](Role role) { return meters_->busiest(role); }) {
     faults_.copy_disks();
     nodes.wait_until_healthy(kTimeToGetHealthy);
     const std::int64_t start = start_in(kTimeToSeat);
     origin_ = origin_of(start);
     meters_.emplace(scenario, nodes, history_, start);
-    boxes_.emplace(nodes.cluster(), options, box_host_ips(scenario, options), start);
+    boxes_.emplace(nodes.cluster(), options, cores, box_host_ips(scenario, options, cores), start);
     say("The run starts at {} and lasts {:.0f} s", start, scenario.duration);
   }
 
@@ -107,11 +108,21 @@ bool should_reserve(const Scenario& scenario, const cluster::Budgets& budgets) {
          nodes * budgets.synch_buffer_bytes() + pools < 0.7 * memory;
 }
 
-bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,
+// The words before a node's command, which put it on its cores and in its network.
+std::vector<std::string> prefix_of(cluster::NodeName node, const PrivateNetwork& network,
+                                   const CorePlan& cores) {
+  std::vector<std::string> words = cores.confinement(parse_role(cluster::facts_of(node.role).name));
+  if (node.role == cluster::Role::kStore) {
+    std::ranges::copy(network.entrance(static_cast<int>(node.id)), std::back_inserter(words));
+  }
+  return words;
+}
+
+bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network, const CorePlan& cores,
             const Scenario& scenario, const RunOptions& options) {
   cluster::LocalCluster nodes(cluster);
-  for (const cluster::Node& member : cluster.all(cluster::Role::kStore)) {
-    nodes.wrap(member.name, network.entrance(static_cast<int>(member.name.id)));
+  for (const cluster::Node& node : cluster.nodes) {
+    nodes.wrap(node.name, prefix_of(node.name, network, cores));
   }
   say("Starting {} nodes, which log to {}", cluster.nodes.size(),
       cluster.log_file({}).parent_path().string());
@@ -122,14 +133,15 @@ bool run_on(const cluster::Cluster& cluster, const PrivateNetwork& network,
   const Audience audience(scenario, ranked_catalog(scenario, cluster));
   preload_flash(audience, cluster);
   history::Facts facts = facts_of_run(scenario, cluster, audience.catalog());
-  facts.cores = os::count_processors();
+  facts.cores = cores.is_all_shared() ? os::count_processors() : 0;
   history::begin_run(options.out, facts);
-  return Run(scenario, options, nodes).play();
+  return Run(scenario, options, cores, nodes).play();
 }
 
 }  // namespace
 
 bool run_scenario(const Scenario& scenario, const RunOptions& options) {
+  const CorePlan cores(options.cores, allowed_core_numbers(), options.relays > 0);
   const PrivateNetwork network(scenario.cluster);
   const std::filesystem::path folder = options.out / "cluster-under-test";
   std::filesystem::remove_all(folder);
@@ -142,7 +154,7 @@ bool run_scenario(const Scenario& scenario, const RunOptions& options) {
     std::error_code left_behind;
     std::filesystem::remove_all(folder / "disks", left_behind);
   };
-  return run_on(cluster, network, scenario, options);
+  return run_on(cluster, network, cores, scenario, options);
 }
 
 }  // namespace kvod::lab

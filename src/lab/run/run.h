@@ -14,6 +14,7 @@ struct RunOptions {
   int box_hosts = 0;                            // 0: as many as the audience needs
   int relays = 0;                               // 0: the kernel's multicast
   double verified_share = 1;                    // of the boxes, which check every byte
+  std::vector<std::string> cores;               // "ROLE=COUNT", for each that has its own
   bool gro = true;
 };
 

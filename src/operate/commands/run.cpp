@@ -22,6 +22,12 @@ void add_run(CLI::App& app) {
       ->check(CLI::Range(1, 1000));
   command.add_option("--relays", options->run.relays, "Carry multicast through this many relays")
       ->check(CLI::Range(0, 1000));
+  command
+      .add_option("--cores", options->run.cores,
+                  "Cores for one role alone, as boxes=8,access=4; the others share the rest")
+      ->type_name("ROLE=COUNT")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   add_verify(command, options->run.verified_share);
   command.add_flag("!--no-gro", options->run.gro, "Receive each datagram by itself");
 
