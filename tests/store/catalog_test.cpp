@@ -320,13 +320,13 @@ TEST_F(Following, SeesNodesJoinAndLeave) {
   EXPECT_THAT(directory_.servers, SizeIs(1));
 }
 
-TEST_F(Following, SeesAServersRackAndInventory) {
+TEST_F(Following, SeesAServersSiteAndInventory) {
   Enrolment server(store_.config(), ServerId{3}, {kSomewhere, "west"}, 600s);
   follow_until([&] { return directory_.servers.contains(ServerId{3}); });
   const Inventory stock{{TitleId{1}, TitleId{2}}, {{TitleId{1}, 500}}, {{TitleId{2}, 7}}, false};
   server.amend({kSomewhere, "west", stock});
   follow_until([&] { return *directory_.inventories.at(ServerId{3}) == stock; });
-  EXPECT_EQ(directory_.racks.at(ServerId{3}), "west");
+  EXPECT_EQ(directory_.sites.at(ServerId{3}), "west");
 }
 
 TEST_F(Following, ANodeEnrolsAgainInAStoreThatWasEmptied) {

@@ -120,7 +120,7 @@ std::vector<ServerId> Directory::keepers(TitleId id) const {
   };
   std::vector<ServerId> chosen = rank_servers(id, wanted);
   if (std::ranges::none_of(chosen, cannot_take_it)) return chosen;
-  // The others are ranked anew, so that one that cannot take it uses no turn of its rack.
+  // The others are ranked anew, so that one that cannot take it uses no turn of its site.
   std::vector<ServerId> able = rank_servers(id);
   std::erase_if(able, cannot_take_it);
   std::erase_if(chosen, std::not_fn(cannot_take_it));
@@ -156,10 +156,10 @@ double Directory::load_of(TitleId id) const {
 
 void Directory::learn_of_servers(const Directory& newer) {
   for (const auto& [server, address] : newer.servers) {
-    racks.erase(server);
+    sites.erase(server);
     inventories.erase(server);
   }
-  racks.insert(newer.racks.begin(), newer.racks.end());
+  sites.insert(newer.sites.begin(), newer.sites.end());
   inventories.insert(newer.inventories.begin(), newer.inventories.end());
   std::erase_if(inventories, [this](const auto& each) { return !servers.contains(each.first); });
 }
@@ -177,7 +177,7 @@ std::vector<ServerId> Directory::best_of(TitleId id, std::vector<ServerId> some,
                                          std::size_t most) const {
   struct Standing {
     bool leaving = false;
-    std::size_t place_in_rack = 0;
+    std::size_t place_in_site = 0;
     std::uint64_t score = 0;
     ServerId server{};
     auto operator<=>(const Standing&) const = default;
@@ -189,12 +189,12 @@ std::vector<ServerId> Directory::best_of(TitleId id, std::vector<ServerId> some,
     const bool leaving = told != inventories.end() && told->second->leaving;
     table.push_back({leaving, 0, mix(mix(raw(id)) + raw(server)), server});
   }
-  if (!racks.empty()) {
+  if (!sites.empty()) {
     std::sort(table.begin(), table.end());
     absl::flat_hash_map<std::string_view, std::size_t> seen;
     for (Standing& standing : table) {
-      const auto rack = racks.find(standing.server);
-      if (rack != racks.end()) standing.place_in_rack = seen[rack->second]++;
+      const auto site = sites.find(standing.server);
+      if (site != sites.end()) standing.place_in_site = seen[site->second]++;
     }
   }
   some.resize(std::min(most, some.size()));

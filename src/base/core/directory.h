@@ -22,9 +22,10 @@ struct Inventory;
 class Directory {
  public:
   struct AccessEntry {
-    Address address;  // where boxes reach it
-    Address beacon;   // the group on which it says that it is alive
-    std::string hub;  // boxes reach only the nodes of one hub
+    Address address;   // where boxes reach it
+    Address beacon;    // the group on which it says that it is alive
+    std::string hub;   // boxes reach only the nodes of one hub
+    std::string site;  // may be empty
   };
 
   void put(Title title);
@@ -46,7 +47,7 @@ class Directory {
   // those that should.
   std::vector<ServerId> holders(TitleId id) const;
 
-  // Every server, best first: by rendezvous hashing, but with no rack twice before all have had
+  // Every server, best first: by rendezvous hashing, but with no site twice before all have had
   // their turn. So one more copy, or one more server, moves as little as can be.
   std::vector<ServerId> rank_servers(TitleId id, std::size_t most = SIZE_MAX) const;
   // The first of them, on which the title belongs: as many as the operator or demand asks for,
@@ -68,11 +69,12 @@ class Directory {
   std::vector<AccessId> hub_of(AccessId node) const;
 
   std::map<ServerId, Address> servers;
-  std::map<ServerId, std::string> racks;  // a server with none is a rack of its own
+  std::map<ServerId, std::string> sites;  // a server with none is a site of its own
   std::map<ServerId, std::shared_ptr<const Inventory>> inventories;
   std::map<AccessId, AccessEntry> access_nodes;
   std::set<TitleId> purged;     // every title that was ever erased on purpose
   bool has_old_titles = false;  // the store still has them as an earlier release wrote them
+  bool site_room = true;        // as in the cluster file
 
  private:
   std::size_t copies_wanted(TitleId id) const;

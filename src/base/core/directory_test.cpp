@@ -71,24 +71,24 @@ TEST_F(Placement, DemandRaisesTheCopiesAndTheOperatorSetsTheLeast) {
   EXPECT_THAT(directory.keepers(kFilm), SizeIs(8));
 }
 
-TEST_F(Placement, CopiesGoToDifferentRacksAndSpreadEvenly) {
+TEST_F(Placement, CopiesGoToDifferentSitesAndSpreadEvenly) {
   for (const auto& [server, address] : directory.servers) {
-    directory.racks[server] = std::to_string(raw(server) / 3);
+    directory.sites[server] = std::to_string(raw(server) / 3);
   }
   std::map<ServerId, int> films;
   for (std::uint64_t id = 1; id <= 4000; ++id) {
-    std::set<std::string> racks;
+    std::set<std::string> sites;
     for (const ServerId server : directory.holders(TitleId{id})) {
-      racks.insert(directory.racks.at(server));
+      sites.insert(directory.sites.at(server));
       ++films[server];
     }
-    ASSERT_THAT(racks, SizeIs(3)) << id;
+    ASSERT_THAT(sites, SizeIs(3)) << id;
   }
   for (const auto& [server, count] : films) EXPECT_NEAR(count, 1000, 100);
 }
 
 TEST_F(Placement, OnceTheKeepersHaveATitleNoOtherCopyServesIt) {
-  for (const ServerId server : ranked) directory.racks[server] = raw(server) < 9 ? "big" : "small";
+  for (const ServerId server : ranked) directory.sites[server] = raw(server) < 9 ? "big" : "small";
   for (const std::size_t rank : {3, 4, 8, 10}) report(rank);
   const std::vector<ServerId> keepers = directory.keepers(kFilm);
   for (const ServerId keeper : keepers) report(std::ranges::find(ranked, keeper) - ranked.begin());

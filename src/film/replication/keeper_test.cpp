@@ -265,8 +265,8 @@ TEST_F(Replication, ANewServerAtADeadOnesAddressCountsOnce) {
   EXPECT_EQ(ranks_holding(), (Ranks{1, 2, 3}));
 }
 
-TEST_F(Replication, AServerThatTakesNoFilmsLeavesItsRacksTurnToTheNext) {
-  directory.racks = {
+TEST_F(Replication, AServerThatTakesNoFilmsLeavesItsSitesTurnToTheNext) {
+  directory.sites = {
       {ranked[0], "a"}, {ranked[1], "b"}, {ranked[2], "c"}, {ranked[3], "b"}, {ranked[4], "a"}};
   std::filesystem::remove_all(disk(0));
   publish();

@@ -13,7 +13,7 @@ void place(TitleId title, const std::filesystem::path& asset, const Directory& d
 
   Peers peers(directory, keys);
   Directory willing =
-      directory;  // a server that fails is left out, and so uses no turn of its rack
+      directory;  // a server that fails is left out, and so uses no turn of its site
   std::set<ServerId> placed;
   std::string failures;
   while (placed.size() < std::min(wanted, willing.servers.size())) {

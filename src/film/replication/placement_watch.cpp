@@ -29,7 +29,7 @@ void add_what_only_one_says(const Inventory& one, const Inventory& other,
 std::vector<TitleId> PlacementWatch::affected(const Directory& directory,
                                               std::span<const TitleId> changed) {
   absl::flat_hash_set<TitleId> titles(changed.begin(), changed.end());
-  bool ranks_changed = servers_ != directory.servers || racks_ != directory.racks;
+  bool ranks_changed = servers_ != directory.servers || sites_ != directory.sites;
   for (const auto& [server, address] : directory.servers) {
     const Inventory& before = inventory_of(server, inventories_);
     const Inventory& now = inventory_of(server, directory.inventories);
@@ -42,7 +42,7 @@ std::vector<TitleId> PlacementWatch::affected(const Directory& directory,
     for (const auto& [id, title] : directory.titles()) titles.insert(id);
   }
   servers_ = directory.servers;
-  racks_ = directory.racks;
+  sites_ = directory.sites;
   inventories_ = directory.inventories;
   return {titles.begin(), titles.end()};
 }

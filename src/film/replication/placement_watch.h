@@ -16,7 +16,7 @@ class PlacementWatch {
 
  private:
   std::map<ServerId, Address> servers_;
-  std::map<ServerId, std::string> racks_;
+  std::map<ServerId, std::string> sites_;
   std::map<ServerId, std::shared_ptr<const Inventory>> inventories_;
 };
 

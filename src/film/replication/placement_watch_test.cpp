@@ -66,7 +66,7 @@ TEST_F(Placement, ThatChangesIsNeverMissed) {
         [&] { amend(server).copies_asked = {{film, 3 + random.below(3)}}; },
         [&] { amend(server).leaving = random.below(4) == 0; },
         [&] { amend(server).takes_films = random.below(4) != 0; },
-        [&] { directory.racks[server] = std::to_string(random.below(3)); },
+        [&] { directory.sites[server] = std::to_string(random.below(3)); },
         [&] { directory.servers[server] = {}; },
         [&] { directory.servers.erase(server); },
         [&] { directory.inventories.erase(server); },

@@ -39,7 +39,7 @@ void scrub(media::AssetFolder& assets, Throttle& throttle) {
 // Copies the servers, and what `from` says of these titles.
 void copy_part(const Directory& from, std::span<const TitleId> titles, Directory& to) {
   to.servers = from.servers;
-  to.racks = from.racks;
+  to.sites = from.sites;
   to.inventories = from.inventories;
   for (const TitleId id : titles) {
     const Title* title = from.find(id);

@@ -5,7 +5,7 @@
 namespace kvod::lab {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterSpec, servers, access_nodes, server_streams,
                                                 access_streams, synch_buffer, box_buffer, flash,
-                                                hub_size, service_groups)
+                                                hub_size, service_groups, sites, site_room)
 }  // namespace kvod::lab
 
 namespace kvod::lab::history {

@@ -106,6 +106,11 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
   deal(cluster::Role::kServer, machines.servers, spec.servers);
   deal(cluster::Role::kAccess, machines.access, spec.access_nodes);
   deal(cluster::Role::kRelay, machines.relays, machines.relays.size());
+  for (cluster::Node& node : cluster.nodes) {
+    if (node.name.role == cluster::Role::kRelay) continue;
+    if (const auto site = spec.site_of(lab_name(node.name))) node.site = std::to_string(*site);
+  }
+  cluster.site_room = spec.site_room;
   cluster.lanes = spec.lanes;
   cluster.service_groups = ServiceGroupMap(scenario).groups();
   wake_less_if_thin(cluster);

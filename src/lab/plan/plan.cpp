@@ -17,11 +17,8 @@ namespace {
 constexpr Seconds kNoticeAfter = 0.25;
 
 Directory directory_of(const Audience& audience) {
-  Directory directory;
+  Directory directory = audience.scenario().cluster.directory();
   for (const Title& title : audience.catalog()) directory.put(title);
-  for (int index = 0; index < audience.scenario().cluster.servers; ++index) {
-    directory.servers[ServerId(index)] = {};
-  }
   return directory;
 }
 

@@ -37,6 +37,10 @@ ClusterSpec read_cluster(Table table) {
   if (table.has("hub_size")) {
     cluster.hub_size = static_cast<int>(table.integer("hub_size", 1, kMostNodes));
   }
+  if (table.has("sites")) {
+    cluster.sites = static_cast<int>(table.integer("sites", 1, cluster.servers));
+  }
+  cluster.site_room = table.boolean("site_room", cluster.site_room);
   table.finish();
   return cluster;
 }
@@ -145,7 +149,7 @@ Scenario read_scenario(toml::table document, const std::vector<std::string>& set
     scenario.events.push_back(read_event(std::move(event), scenario));
   }
   for (Table& fault : table.tables("fault")) {
-    scenario.faults.push_back(read_fault(std::move(fault), scenario));
+    std::ranges::move(read_fault(std::move(fault), scenario), std::back_inserter(scenario.faults));
   }
   table.finish();
   if (scenario.audiences.empty()) table.reject("audience", "at least one is required");
@@ -153,6 +157,34 @@ Scenario read_scenario(toml::table document, const std::vector<std::string>& set
 }
 
 }  // namespace
+
+std::optional<int> ClusterSpec::site_of(NodeName node) const {
+  if (sites == 0 || (node.role != Role::kServer && node.role != Role::kStore)) return std::nullopt;
+  return node.index % sites;
+}
+
+std::vector<NodeName> ClusterSpec::nodes_of_site(int site) const {
+  std::vector<NodeName> nodes;
+  for (const auto& [role, count] :
+       {std::pair{Role::kServer, servers}, {Role::kStore, kStoreMembers}}) {
+    for (int index = 0; index < count; ++index) {
+      if (site_of({role, index}) == site) nodes.push_back({role, index});
+    }
+  }
+  return nodes;
+}
+
+Directory ClusterSpec::directory() const {
+  Directory result;
+  result.site_room = site_room;
+  for (int index = 0; index < servers; ++index) {
+    result.servers[ServerId(index)] = {};
+    if (const std::optional<int> site = site_of({Role::kServer, index})) {
+      result.sites[ServerId(index)] = std::to_string(*site);
+    }
+  }
+  return result;
+}
 
 Scenario load_scenario(const std::filesystem::path& file,
                        const std::vector<std::string>& settings) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/core/directory.h"
 #include "base/core/random.h"
 #include "base/core/time.h"
 #include "film/media/generated.h"
@@ -42,9 +43,16 @@ struct ClusterSpec {
   std::optional<int> lanes;         // of each server and access node; absent: as its budget needs
   std::optional<double> cpu_speed;  // of each simulated node; absent: infinite
   std::vector<double> service_groups;  // the streams that each carries
+  int sites = 0;                       // of the servers and the store's machines; 0: none is named
+  bool site_room = true;               // as in the cluster file
+  int store_groups = 1;                // that hold viewers' data
 
   // Boxes reach only the nodes that are in the same hub as their home.
   int hub_of(int access_node) const { return hub_size > 0 ? access_node / hub_size : 0; }
+  std::optional<int> site_of(NodeName node) const;
+  std::vector<NodeName> nodes_of_site(int site) const;
+  // The servers, with their sites and no addresses.
+  Directory directory() const;
 };
 
 // What the cluster may know of earlier evenings.
@@ -136,6 +144,7 @@ struct FaultSpec {
   FaultKind kind = FaultKind::kKill;
   Role role = Role::kServer;
   std::optional<int> index;        // absent: the busiest, or the store's leader
+  std::optional<int> site;         // the fault is one of those that strike all its nodes at once
   std::optional<Role> from;        // a network fault on the links to these only
   std::optional<line::Flap> flap;  // a network fault that comes and goes
   bool one_way = false;            // a cut that loses only what the target sends

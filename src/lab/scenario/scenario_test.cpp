@@ -23,10 +23,11 @@ TEST(Scenario, ReadsEveryFileThatComesWithIt) {
 TEST(Scenario, DefaultsAreThoseOfFridayNight) {
   const auto defaults = [](const Scenario& of) {
     const auto& [servers, nodes, server_streams, node_streams, buffer, box, flash, hub, lanes,
-                 speed, groups] = of.cluster;
+                 speed, groups, sites, site_room, store_groups] = of.cluster;
     return std::tuple(servers, nodes, server_streams, node_streams, buffer, box, flash, hub, lanes,
-                      speed, groups, of.catalog.titles, of.catalog.shortest, of.catalog.longest,
-                      of.catalog.bitrate_kbps, of.catalog.fps, of.network.core, of.network.plant);
+                      speed, groups, sites, site_room, store_groups, of.catalog.titles,
+                      of.catalog.shortest, of.catalog.longest, of.catalog.bitrate_kbps,
+                      of.catalog.fps, of.network.core, of.network.plant);
   };
   EXPECT_EQ(defaults(parse_scenario(kLeast)),
             defaults(load_scenario(kScenarios / "friday-night.toml")));
@@ -66,6 +67,25 @@ TEST(Scenario, ReadsHubsAndEachAudiencesBoxes) {
   EXPECT_EQ(parse_scenario(kLeast).cluster.hub_of(15), 0);
   EXPECT_EQ(scenario.box_buffer_of(scenario.audiences[0]), 44);
   EXPECT_EQ(scenario.box_buffer_of(scenario.audiences[1]), 300);
+}
+
+TEST(Scenario, AFaultOfASiteStrikesItsServersAndItsMachineOfTheStore) {
+  const auto struck = [](std::string_view fault) {
+    const Scenario scenario = parse_scenario(
+        kLeast,
+        {"cluster.servers=7", "cluster.sites=3", fmt::format("fault.0={{at_s=1, {}}}", fault)});
+    std::vector<std::string> nodes;
+    for (const FaultSpec& each : scenario.faults) {
+      nodes.push_back(NodeName{each.role, each.index.value()}.to_string());
+    }
+    return nodes;
+  };
+  EXPECT_THAT(struck("kind='cut', target='site:1'"),
+              testing::ElementsAre("server:1", "server:4", "store:1"));
+  for (const char* target : {"site:3", "site:-1", "site:", "site:east"}) {
+    EXPECT_THROW(struck(fmt::format("kind='kill', target='{}'", target)), UsageError) << target;
+  }
+  EXPECT_THROW(struck("kind='slow-disk', target='site:0', read_ms=9"), UsageError);
 }
 
 TEST(Scenario, HistoryIsRefusedByNameWhereFlashCannotBeFilled) {
@@ -155,6 +175,9 @@ TEST(Scenario, NamesTheKeyOfEachMistake) {
       {"fault=[{at_s=1, kind='slow-cpu', target='access:0', speed=0.5}]", "fault.0.kind:"},
       {"fault=[{at_s=1, kind='pause', target='access:0', speed=0.5}]", "fault.0.speed:"},
       {"cluster.cpu_speed=0", "cluster.cpu_speed:"},
+      {"cluster.sites=0", "cluster.sites:"},
+      {"cluster.sites=41", "cluster.sites:"},
+      {"fault=[{at_s=1, kind='kill', target='site:0'}]", "fault.0.target: needs cluster.sites"},
       {"cluster.hub_size=0", "cluster.hub_size:"},
       {"cluster.flash_s=-1", "cluster.flash_s:"},
       {"history.new_titles=2", "history.new_titles:"},

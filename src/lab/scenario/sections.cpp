@@ -1,5 +1,6 @@
 #include "lab/scenario/sections.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -127,8 +128,22 @@ Misconduct read_misconduct(Table table) {
   return misconduct;
 }
 
+int read_site(const Table& table, const std::string& number, const ClusterSpec& cluster) {
+  if (cluster.sites == 0) table.reject("target", "needs cluster.sites");
+  int site = 0;
+  if (!absl::SimpleAtoi(number, &site) || site < 0 || site >= cluster.sites) {
+    table.reject("target", fmt::format("must be from site:0 to site:{}", cluster.sites - 1));
+  }
+  return site;
+}
+
 void read_target(Table& table, const ClusterSpec& cluster, FaultSpec& fault) {
+  constexpr std::string_view kSite = "site:";
   const std::string target = table.text("target");
+  if (target.starts_with(kSite)) {
+    fault.site = read_site(table, target.substr(kSite.size()), cluster);
+    return;
+  }
   if (target == "server:busiest" || target == "access:busiest" || target == "store:leader") {
     fault.role = *parse_role(target.substr(0, target.find(':')));
     return;
@@ -138,7 +153,7 @@ void read_target(Table& table, const ClusterSpec& cluster, FaultSpec& fault) {
   const std::optional<NodeName> node = NodeName::parse(target);
   if (!node || node->index >= nodes[raw(node->role)]) {
     table.reject("target", fmt::format("must be server:0 to {}, access:0 to {}, store:0 to {}, "
-                                       "server:busiest, access:busiest or store:leader",
+                                       "server:busiest, access:busiest, store:leader or site:N",
                                        nodes[0] - 1, nodes[1] - 1, nodes[2] - 1));
   }
   fault.role = node->role;
@@ -147,6 +162,10 @@ void read_target(Table& table, const ClusterSpec& cluster, FaultSpec& fault) {
 
 void check_target(const Table& table, const ClusterSpec& cluster, const FaultSpec& fault) {
   using enum FaultKind;
+  if (fault.site && (fault.kind == kNarrow || fault.kind == kNoMulticast ||
+                     fault.kind == kSlowDisk || fault.kind == kFlash || fault.kind == kSlowCpu)) {
+    table.reject("kind", "of a site must be kill, pause, cut, wipe, rollback, lossy or mtu");
+  }
   const bool has_flash = fault.role == Role::kAccess && cluster.flash > 0;
   if (fault.kind == kFlash && !has_flash) {
     table.reject("target", "must be an access node, and cluster.flash_s above 0");
@@ -294,7 +313,7 @@ EventSpec read_event(Table table, const Scenario& scenario) {
   return event;
 }
 
-FaultSpec read_fault(Table table, const Scenario& scenario) {
+std::vector<FaultSpec> read_fault(Table table, const Scenario& scenario) {
   FaultSpec fault;
   fault.at = table.number("at_s", 0, kLongestRun);
   fault.lasts = table.number("for_s", 0, kLongestRun, kLongestRun);
@@ -304,7 +323,14 @@ FaultSpec read_fault(Table table, const Scenario& scenario) {
   read_reach(table, fault);
   read_severity(table, fault);
   table.finish();
-  return fault;
+  if (!fault.site) return {fault};
+  std::vector<FaultSpec> faults;
+  for (const NodeName node : scenario.cluster.nodes_of_site(*fault.site)) {
+    fault.role = node.role;
+    fault.index = node.index;
+    faults.push_back(fault);
+  }
+  return faults;
 }
 
 }  // namespace kvod::lab

@@ -13,6 +13,7 @@ inline constexpr int kMostViewers = 5'000'000;
 
 AudienceSpec read_audience(config::Table table, const Scenario& scenario);
 EventSpec read_event(config::Table table, const Scenario& scenario);
-FaultSpec read_fault(config::Table table, const Scenario& scenario);
+// One for each node that it strikes.
+std::vector<FaultSpec> read_fault(config::Table table, const Scenario& scenario);
 
 }  // namespace kvod::lab

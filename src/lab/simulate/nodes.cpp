@@ -227,6 +227,7 @@ World::World(const Scenario& scenario)
             scheduler.after(delay, [this, task = std::move(task)] { task(scheduler.now()); });
           },
           scenario.seed) {
+  directory = scenario.cluster.directory();
   for (const Title& title : films.titles()) directory.put(title);
   for (int index = 0; index < scenario.cluster.servers; ++index) {
     directory.servers[static_cast<ServerId>(index)] = address_of({Role::kServer, index});

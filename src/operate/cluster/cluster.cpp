@@ -79,12 +79,14 @@ std::vector<Address> Cluster::relays() const {
 
 Directory Cluster::directory() const {
   Directory result;
+  result.site_room = site_room;
   for (const Node& node : all(Role::kServer)) {
     result.servers[ServerId{node.name.id}] = node.address;
-    if (!node.rack.empty()) result.racks[ServerId{node.name.id}] = node.rack;
+    if (!node.site.empty()) result.sites[ServerId{node.name.id}] = node.site;
   }
   for (const Node& node : all(Role::kAccess)) {
-    result.access_nodes[AccessId{node.name.id}] = {node.address, beacon(node.name), node.hub};
+    result.access_nodes[AccessId{node.name.id}] = {node.address, beacon(node.name), node.hub,
+                                                   node.site};
   }
   return result;
 }

@@ -62,7 +62,7 @@ struct Node {
   }
   std::filesystem::path folder;   // absolute; all that the node keeps on disk
   std::string hub;                // of an access node or gateway: its boxes reach only that hub
-  std::string rack;               // of a server; may be empty
+  std::string site;               // the nodes of one may fail together; may be empty
   std::optional<double> streams;  // its own budget, in place of its role's
   std::optional<Flash> flash;
   // Of a gateway that serves HTTPS: absolute, in PEM. Otherwise empty.
@@ -78,6 +78,7 @@ struct Node {
   // How a gateway's players reach its web site, such as "https://tv.example/films". It has no slash
   // at its end, and is empty if the entry gives none.
   std::string public_url;
+  std::uint32_t group = 0;  // of a store member
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).
@@ -146,6 +147,7 @@ struct Cluster {
   bool gro = true;
   Seconds gone_after_s = 600;  // a node that is silent for this long gives up its films
   std::string time_zone;       // of licences that give none; may be empty
+  bool site_room = true;       // room is kept for the loss of a site, and not only of a machine
   std::vector<Node> nodes;     // ordered by name
   std::vector<ServiceGroup> service_groups;
   store::Retention keep;

@@ -103,6 +103,34 @@ TEST_F(ClusterTest, AccessNodesThatNameOneHubAreOneAnothersPeers) {
   EXPECT_THAT(directory.hub_of(AccessId{1}), testing::ElementsAre(AccessId{1}));
 }
 
+TEST_F(ClusterTest, AnyNodeMayNameItsSite) {
+  save(read(R"(store = [{ id = 0, address = "10.0.0.1", site = "Köln" }]
+      server = [{ id = 0, address = "10.0.1.1", site = "Köln" }, { id = 1, address = "10.0.1.2" }]
+      access = [{ id = 0, address = "10.0.2.1", site = "mill" }]
+      recorder = [{ id = 0, address = "10.0.3.1", site = "mill" }])"));
+  const Cluster cluster = load(folder);
+  EXPECT_EQ(cluster.node({Role::kStore, 0}).site, "Köln");
+  EXPECT_EQ(cluster.node({Role::kRecorder, 0}).site, "mill");
+  const Directory directory = cluster.directory();
+  EXPECT_THAT(directory.sites, testing::ElementsAre(testing::Pair(ServerId{0}, "Köln")));
+  EXPECT_EQ(directory.access_nodes.at(AccessId{0}).site, "mill");
+  EXPECT_TRUE(directory.site_room);
+}
+
+TEST_F(ClusterTest, ARackIsASiteForWhichNoRoomIsKeptUnlessThatIsAskedFor) {
+  constexpr std::string_view kRacked = R"(server = [{ id = 4, address = "10.0.0.1", rack = "a" }]
+)";
+  save(read_with("", kRacked));
+  EXPECT_EQ(load(folder).directory().sites.at(ServerId{4}), "a");
+  EXPECT_FALSE(load(folder).directory().site_room);
+  EXPECT_TRUE(read_with("site_room = true", kRacked).site_room);
+  EXPECT_THAT(
+      [&] {
+        read_with("", R"(server = [{ id = 4, address = "10.0.0.1", rack = "a", site = "b" }])");
+      },
+      ThrowsMessage<UsageError>(HasSubstr("rack: is the older name of `site`")));
+}
+
 TEST_F(ClusterTest, AGatewayKeepsItsHubAndSendsRtspByUdpOnlyIfTold) {
   save(read(fmt::format("{}{}{}", kStore, kServer, R"(
       access = [{ id = 0, address = "10.0.2.1", hub = "east" }]

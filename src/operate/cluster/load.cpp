@@ -117,6 +117,18 @@ std::string read_public_url(Table& table) {
   return parts.str(1);
 }
 
+// `rack` is the older name of a server's site.
+std::string read_site(Table& table, Role role) {
+  constexpr std::size_t kLongest = 256;
+  if (role == Role::kServer && table.has("rack")) {
+    if (table.has("site")) table.reject("rack", "is the older name of `site`, so give only that");
+    return table.text("rack");
+  }
+  std::string site = table.text("site", "");
+  if (site.size() > kLongest) table.reject("site", fmt::format("is over {} bytes", kLongest));
+  return site;
+}
+
 Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   const NodeName name{facts.role, static_cast<std::uint32_t>(table.integer("id", 0, kMaxId))};
   const std::optional<Address> address = parse_address(table.text("address"), facts.default_port);
@@ -137,7 +149,7 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   if (facts.role == Role::kAccess && table.has("flash")) {
     node.flash = read_flash(table.table("flash"), node);
   }
-  if (facts.role == Role::kServer) node.rack = table.text("rack", "");
+  node.site = read_site(table, facts.role);
   if ((facts.role == Role::kServer || facts.role == Role::kAccess) && table.has("streams")) {
     node.streams = table.number("streams", Budgets::kFewestStreams, Budgets::kMostStreams);
   }
@@ -153,9 +165,11 @@ void read_nodes(Table& root, Cluster& cluster) {
   const fs::path state = read_path(root, "state", cluster.file.parent_path(), ".");
   std::map<Address, NodeName> ports;
   std::map<NodeName, Node> nodes;
+  bool names_racks = false;
   for (const RoleFacts& facts : kRoles) {
     for (Table& table : root.tables(facts.name)) {
       const Node node = read_node(table, facts, state);
+      names_racks |= table.has("rack");
       if (!nodes.emplace(node.name, node).second) table.reject("id", "is used twice");
       for (Address port = node.address; std::uint16_t(port.port - node.address.port) < facts.ports;
            ++port.port) {
@@ -167,6 +181,8 @@ void read_nodes(Table& root, Cluster& cluster) {
     }
   }
   for (const auto& [name, node] : nodes) cluster.nodes.push_back(node);
+  // Clusters with racks were sized for the loss of one machine.
+  cluster.site_room = root.boolean("site_room", !names_racks);
 }
 
 void check_roles(const Table& root, const Cluster& cluster) {

@@ -76,6 +76,7 @@ toml::table to_toml(const Cluster& cluster) {
                    {"plant", to_toml(cluster.plant)}};
   if (cluster.lanes) root.insert("lanes", *cluster.lanes);
   if (cluster.receive_workers) root.insert("receive_workers", *cluster.receive_workers);
+  if (!cluster.site_room) root.insert("site_room", false);
   if (!cluster.time_zone.empty()) root.insert("time_zone", cluster.time_zone);
   if (cluster.keep != store::Retention{}) {
     root.insert("keep", toml::table{{"records_days", cluster.keep.records_days},
@@ -99,7 +100,7 @@ toml::table to_toml(const Cluster& cluster) {
     if (node.rtsp_udp) entry.insert("rtsp_udp", true);
     if (node.clear_tokens) entry.insert("clear_tokens", true);
     if (!node.public_url.empty()) entry.insert("public_url", node.public_url);
-    if (!node.rack.empty()) entry.insert("rack", node.rack);
+    if (!node.site.empty()) entry.insert("site", node.site);
     if (node.streams) entry.insert("streams", *node.streams);
     if (const auto& flash = node.flash) {
       const fs::path within = flash->folder.lexically_relative(node.folder);

@@ -136,7 +136,7 @@ class AccessService final : public Service {
         node_(config_of(shell, flash_.get(), findings_.kept()), shell.directory(), shell.network(),
               store_),
         enrolment_(shell.store, AccessId{shell.node.name.id},
-                   {shell.node.address, shell.cluster.beacon(shell.node.name), shell.node.hub},
+                   shell.cluster.directory().access_nodes.at(AccessId{shell.node.name.id}),
                    to_duration(shell.cluster.gone_after_s)) {
     if (flash_) flash_->steer(node_);
   }

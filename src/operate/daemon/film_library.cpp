@@ -11,7 +11,7 @@ constexpr Duration kBetweenReviews = std::chrono::milliseconds(250);
 constexpr Duration kBetweenCountsOfAwaited = std::chrono::seconds(2);  // each ranks every server
 
 store::ServerEntry entry_of(const cluster::Node& node, Inventory inventory) {
-  return {node.address, node.rack, std::move(inventory)};
+  return {node.address, node.site, std::move(inventory)};
 }
 
 store::DiskRecord record_of(media::AssetFolder::Census census) {

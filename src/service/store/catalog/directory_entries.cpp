@@ -11,14 +11,14 @@ namespace {
 
 void erase_server(Directory& directory, ServerId id) {
   directory.servers.erase(id);
-  directory.racks.erase(id);
+  directory.sites.erase(id);
   directory.inventories.erase(id);
 }
 
 void put_server(Directory& directory, ServerId id, ServerEntry server) {
   erase_server(directory, id);
   directory.servers[id] = server.address;
-  if (!server.rack.empty()) directory.racks[id] = server.rack;
+  if (!server.site.empty()) directory.sites[id] = server.site;
   directory.inventories[id] = std::make_shared<const Inventory>(std::move(server.inventory));
 }
 

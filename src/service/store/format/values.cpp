@@ -172,6 +172,7 @@ std::string encode(const Directory::AccessEntry& node) {
   out.set_beacon_ip(node.beacon.ip);
   out.set_beacon_port(node.beacon.port);
   out.set_hub(node.hub);
+  out.set_site(node.site);
   return versioned(out);
 }
 
@@ -179,14 +180,15 @@ Directory::AccessEntry decode_node(std::string_view value) {
   const auto in = parse<stored::Node>(value);
   return {.address = {in.ip(), static_cast<std::uint16_t>(in.port())},
           .beacon = {in.beacon_ip(), static_cast<std::uint16_t>(in.beacon_port())},
-          .hub = in.hub()};
+          .hub = in.hub(),
+          .site = in.site()};
 }
 
 std::string encode(const ServerEntry& server) {
   stored::Node out;
   out.set_ip(server.address.ip);
   out.set_port(server.address.port);
-  out.set_rack(server.rack);
+  out.set_site(server.site);
   const auto& [films, load, copies_asked, takes_films, leaving] = server.inventory;
   out.set_takes_no_films(!takes_films);
   out.set_leaving(leaving);
@@ -198,7 +200,7 @@ std::string encode(const ServerEntry& server) {
 
 ServerEntry decode_server(std::string_view value) {
   const auto in = parse<stored::Node>(value);
-  ServerEntry server{{in.ip(), static_cast<std::uint16_t>(in.port())}, in.rack()};
+  ServerEntry server{{in.ip(), static_cast<std::uint16_t>(in.port())}, in.site()};
   auto& [films, load, copies_asked, takes_films, leaving] = server.inventory;
   takes_films = !in.takes_no_films();
   leaving = in.leaving();

@@ -21,7 +21,7 @@ inline constexpr std::size_t kMostAttachmentBytes = 1'000'000;
 
 struct ServerEntry {
   Address address;
-  std::string rack;
+  std::string site;
   Inventory inventory;
 };
 
