@@ -4,6 +4,7 @@ kvod_library(commands USES
   kvod_daemon
   kvod_upkeep
   kvod_ingest
+  kvod_office
   kvod_plan
   kvod_report
   kvod_gateway

@@ -8,6 +8,7 @@
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/subscriber_options.h"
+#include "operate/office/json.h"
 #include "service/store/subscribers/subscribers.h"
 
 namespace kvod::store {
@@ -52,7 +53,7 @@ void print_record(const store::SessionReport& record) {
   const auto out = std::back_inserter(line);
   fmt::format_to(out, R"({{"subscriber":{},"screen":{},"title":{},"began":"{}","ended":"{}")",
                  raw(record.name.subscriber), record.screen, json(record.title),
-                 iso_date(record.name.began), iso_date(record.date()));
+                 office::iso_date(record.name.began), office::iso_date(record.date()));
   if (!record.film_id.empty()) {
     fmt::format_to(out, R"(,"film_id":{},"hub":{},"sent_s":{:.3f})", json(record.film_id),
                    json(record.hub), to_seconds(record.sent()));

@@ -1,4 +1,5 @@
-#include <fmt/chrono.h>
+#include "operate/office/titles.h"
+
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -7,8 +8,6 @@
 #include "film/ingest/batch.h"
 #include "film/ingest/copies.h"
 #include "film/ingest/delivery/delivery.h"
-#include "film/media/asset_folder.h"
-#include "film/media/mp4/uuid.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
@@ -23,186 +22,18 @@
 namespace kvod::commands {
 namespace {
 
-using OrderedJson = nlohmann::ordered_json;
-
-OrderedJson describe_protection(const Title& title) {
-  if (!title.protection) return nullptr;
-  std::vector<std::string> ids;
-  for (const ContentKey& key : title.protection->keys) ids.push_back(media::mp4::uuid_text(key.id));
-  return {{"scheme", title.protection->scheme_name()},
-          {"key_ids", ids},
-          {"clearkey", title.protection->licensor == Protection::Licensor::kGatewayToo}};
-}
-
-double fps_of(const Title& title) {
-  return static_cast<double>(title.timeline.rate_num) / title.timeline.rate_den;
-}
-
-// What is known of the titles' copies.
-struct CopyReports {
-  // A store that is new knows nothing of a disk until its server has reached it.
-  CopyReports(const cluster::Cluster& cluster, store::Catalog& catalog, Directory known)
-      : directory(std::move(known)) {
-    const std::map<ServerId, store::DiskRecord> disks = catalog.read_disks();
-    for (const cluster::Node& server : cluster.all(cluster::Role::kServer)) {
-      const ServerId id{server.name.id};
-      is_complete &= directory.servers.contains(id) || disks.contains(id);
-    }
-  }
-
-  Directory directory;
-  bool is_complete = true;  // every server has reported
-};
-
-// A title's copies as the servers report them.
-struct Copies {
-  Copies(const CopyReports& reports, const Title& title) {
-    const Directory& directory = reports.directory;
-    if (directory.find(title.id) == nullptr) return;  // just purged
-    const std::vector<ServerId> whole = directory.copies_of(title.id);
-    const bool lacks = title.is_rendition() ? whole.empty() : directory.lacks_an_asset_of(title);
-    (reports.is_complete ? lost : unknown) = lacks && !title.retired;
-    if (whole.empty()) return;
-    for (const ServerId server : directory.holders(title.id)) serving.push_back(raw(server));
-    under_way = std::ranges::count_if(directory.keepers(title.id), [&](ServerId keeper) {
-      return std::ranges::count(whole, keeper) == 0;
-    });
-  }
-
-  std::string to_string() const {
-    if (under_way == 0) return std::to_string(serving.size());
-    return fmt::format("{}+{}", serving.size(), under_way);
-  }
-
-  std::vector<std::uint32_t> serving;
-  std::size_t under_way = 0;
-  bool lost = false;
-  bool unknown = false;
-};
-
-OrderedJson describe_audio(const Title& title) {
-  constexpr std::array kCodecs{"aac", "ac3", "eac3"};
-  OrderedJson tracks = OrderedJson::array();
-  for (const std::string& language : title.audio_tracks) {
-    const auto [codec, channels, role] = title.audio(tracks.size());
-    tracks.push_back({{"language", language},
-                      {"codec", kCodecs.at(static_cast<std::size_t>(codec))},
-                      {"channels", channels},
-                      {"described", role == AudioRole::kDescribed},
-                      {"role", role_name(role)}});
-  }
-  return tracks;
-}
-
-OrderedJson describe_subtitles(const Title& title) {
-  OrderedJson tracks = OrderedJson::array();
-  for (const auto& [language, forced, hearing_impaired, commentary, service] : title.subtitles) {
-    tracks.push_back({{"language", language},
-                      {"forced", forced},
-                      {"hearing_impaired", hearing_impaired},
-                      {"commentary", commentary},
-                      {"caption_service", service}});
-  }
-  return tracks;
-}
-
-OrderedJson describe(std::optional<std::chrono::sys_seconds> date) {
-  if (!date) return nullptr;
-  return fmt::format("{:%FT%TZ}", fmt::gmtime(date->time_since_epoch().count()));
-}
-
-const char* state_of(const Title& title, const Copies& copies) {
-  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  if (title.retired) return "retired";
-  if (copies.lost) return "lost";
-  if (copies.unknown) return "unknown";
-  if (title.timeline.extent.live_since) return "recording";
-  if (title.window.contains(now)) return "on view";
-  return title.window.opens > now ? "coming" : "expired";
-}
-
-OrderedJson describe_side(int pixels) { return pixels > 0 ? OrderedJson(pixels) : OrderedJson(); }
-
-// Each has all that its copies depend on.
-std::vector<Title> renditions_of(const Title& title) {
-  std::vector<Title> renditions;
-  for (const Variant& variant : title.variants) {
-    if (variant.id != title.id) renditions.emplace_back(title).become(variant);
-  }
-  return renditions;
-}
-
-OrderedJson describe_renditions(const Title& title, const CopyReports& reports) {
-  OrderedJson list = OrderedJson::array();
-  for (const Title& rendition : renditions_of(title)) {
-    const Copies copies(reports, rendition);
-    list.push_back({{"id", media::to_hex(rendition.id)},
-                    {"rate_kbps", rendition.rate_kbps},
-                    {"peak_kbps", title.variants.at(list.size() + 1).peak_kbps},
-                    {"codec", codec_name(rendition.video.codec)},
-                    {"width", rendition.video.width},
-                    {"height", rendition.video.height},
-                    {"copies", copies.serving.size()},
-                    {"copies_under_way", copies.under_way},
-                    {"servers", copies.serving},
-                    {"lost", copies.lost}});
-  }
-  return list;
-}
-
-void print_titles_json(const std::vector<Title>& titles, const CopyReports& reports,
-                       double stream_kbps) {
-  OrderedJson list = OrderedJson::array();
-  for (const Title& title : titles) {
-    const Copies copies(reports, title);
-    list.push_back({{"id", media::to_hex(title.id)},
-                    {"name", title.name},
-                    {"film_id", title.film_id},
-                    {"aliases", title.aliases},
-                    {"state", state_of(title, copies)},
-                    {"duration_s", title.timeline.length()},
-                    {"missing_s", title.missing()},
-                    {"frames", title.timeline.extent.end},
-                    {"fps", fps_of(title)},
-                    {"rate_kbps", title.rate_kbps > 0 ? title.rate_kbps : std::lround(stream_kbps)},
-                    {"codec", codec_name(title.video.codec)},
-                    {"width", describe_side(title.video.width)},
-                    {"height", describe_side(title.video.height)},
-                    {"renditions", describe_renditions(title, reports)},
-                    {"audio_tracks", title.audio_tracks},
-                    {"audio", describe_audio(title)},
-                    {"subtitles", describe_subtitles(title)},
-                    {"captions", title.captions.names()},
-                    {"labels", title.labels},
-                    {"protection", describe_protection(title)},
-                    {"series", title.about.series},
-                    {"season", title.about.season},
-                    {"episode", title.about.episode},
-                    {"rating", title.about.rating},
-                    {"summary", title.about.summary},
-                    {"poster", title.about.poster != 0},
-                    {"licence_opens", describe(title.window.opens)},
-                    {"licence_closes", describe(title.window.closes)},
-                    {"copies", copies.serving.size()},
-                    {"copies_under_way", copies.under_way},
-                    {"least_copies", title.copies},
-                    {"servers", copies.serving},
-                    {"lost", copies.lost},
-                    {"retired", title.retired}});
-  }
-  print_json({{"titles", list}});
-}
-
-void print_table(const std::vector<Title>& titles, const CopyReports& reports) {
+void print_table(const office::Json& titles) {
   constexpr std::string_view kRow = "{:16}  {:>8}  {:7}  {:6}  {:11}  {}\n";
   fmt::print(kRow, "ID", "LENGTH", "STATE", "COPIES", "AUDIO", "NAME");
-  for (const Title& title : titles) {
-    const Copies copies(reports, title);
-    const std::string lack =
-        title.missing_frames > 0 ? fmt::format(" ({:.2f} s missing)", title.missing()) : "";
-    fmt::print(kRow, media::to_hex(title.id), timecode(title.timeline.length()),
-               state_of(title, copies), copies.to_string(),
-               fmt::to_string(fmt::join(title.audio_tracks, ",")), title.name + lack);
+  for (const office::Json& title : titles) {
+    const auto text = [&](const char* field) { return title[field].get<std::string>(); };
+    const Seconds missing = title["missing_s"];
+    const std::string lack = missing > 0 ? fmt::format(" ({:.2f} s missing)", missing) : "";
+    std::string copies = title["copies"].dump();
+    if (title["copies_under_way"] != 0) copies += '+' + title["copies_under_way"].dump();
+    const std::vector<std::string> audio = title["audio_tracks"];
+    fmt::print(kRow, text("id"), timecode(title["duration_s"]), text("state"), copies,
+               fmt::to_string(fmt::join(audio, ",")), text("name") + lack);
   }
 }
 
@@ -227,12 +58,6 @@ Title set_copies(const cluster::Cluster& cluster, const std::string& name, std::
   });
 }
 
-Title set_labels(store::Catalog& catalog, const std::string& name,
-                 const std::vector<std::string>& labels) {
-  const std::vector<std::string> tidy = store::Catalog::tidy_labels(labels);
-  return catalog.amend(name, [&](store::Film& film) { ingest::relabel(film, tidy); }).title();
-}
-
 Title set_protection(store::Catalog& catalog, const std::string& name,
                      const std::optional<Protection>& protection) {
   return catalog.amend(name, [&](store::Film& film) { ingest::set_protection(film, protection); })
@@ -250,16 +75,6 @@ Title set_metadata(store::Catalog& catalog, const std::string& name,
   Title title = catalog.amend(name, apply, guide.poster()).title();
   for (const std::string& note : notes) fmt::print(stderr, "{}: {}\n", title.name, note);
   return title;
-}
-
-// Enough of the directory to show these titles' copies, which spares reading all the others.
-Directory directory_of(const std::vector<Title>& titles, store::Catalog& catalog) {
-  Directory directory = catalog.read_servers();
-  for (const Title& title : titles) {
-    directory.put(title);
-    for (const Title& rendition : renditions_of(title)) directory.put(rendition);
-  }
-  return directory;
 }
 
 // A name stands for its film's last edition. If several films have the name, it takes an id.
@@ -298,11 +113,10 @@ void show_titles(const cluster::Cluster& cluster, store::Catalog& catalog,
                  const std::optional<std::vector<Title>>& changed, bool are_purged, bool as_json) {
   const Directory directory =
       !changed ? catalog.read()
-               : directory_of(are_purged ? std::vector<Title>() : *changed, catalog);
+               : office::directory_of(are_purged ? std::vector<Title>() : *changed, catalog);
   const std::vector<Title> listed = changed ? *changed : list_by_name(directory);
-  const CopyReports reports(cluster, catalog, directory);
-  as_json ? print_titles_json(listed, reports, cluster.budgets.bitrate_kbps)
-          : print_table(listed, reports);
+  office::Json described = office::describe_titles(cluster, catalog, listed, directory);
+  as_json ? print_json({{"titles", std::move(described)}}) : print_table(described);
 }
 
 // Returns why the protection cannot be relied on yet, if so.
@@ -370,14 +184,17 @@ void add_titles(CLI::App& app) {
     store::Catalog catalog(cluster::store_config(cluster));
     std::optional<std::vector<Title>> changed;
     std::vector<std::string> refusals;
+    const auto change = [&](const CLI::Option* which, const office::TitleChange& wanted) {
+      changed = {catalog.amend(which->as<std::string>(), office::change_of(wanted)).title()};
+    };
     if (*retire) {
-      changed = {catalog.retire(name->as<std::string>())};
+      change(name, {.retires = true});
     } else if (*back) {
       changed = {unretire(cluster, catalog, retired->as<std::string>(), keep_places->count() > 0)};
     } else if (*rename) {
-      changed = {catalog.rename(old_name->as<std::string>(), new_name->as<std::string>())};
+      change(old_name, {.name = new_name->as<std::string>()});
     } else if (*label) {
-      changed = {set_labels(catalog, labelled->as<std::string>(), *labels)};
+      change(labelled, {.labels = *labels});
     } else if (*guide) {
       changed = {set_metadata(catalog, described->as<std::string>(), sidecar->as<std::string>(),
                               ingest::zone_of_licences(connect_to(cluster)),

@@ -10,6 +10,7 @@
 #include "operate/commands/commands.h"
 #include "operate/commands/print_json.h"
 #include "operate/commands/subscriber_options.h"
+#include "operate/office/json.h"
 
 namespace kvod::commands {
 namespace {
@@ -41,7 +42,7 @@ void print_unfinished(const box::Unfinished& film, bool json) {
                                     {"frame", film.frame},
                                     {"position_s", film.position},
                                     {"duration_s", film.length},
-                                    {"saved_at", iso_date(film.saved_at)}};
+                                    {"saved_at", office::iso_date(film.saved_at)}};
   print_json(line, kOnOneLine);
 }
 
