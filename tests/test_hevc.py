@@ -24,8 +24,9 @@ CLOSED = "keyint=25:scenecut=0:open-gop=0"
 
 
 def x265(parameters):
+    """With two frames at once, x265 has been seen to hang on a master with a bounded rate."""
     return ["-c:v", "libx265", "-preset", "ultrafast", "-x265-params",
-            f"log-level=none:pools=4:{parameters}"]
+            f"log-level=none:pools=4:frame-threads=1:{parameters}"]
 
 
 def tags(film):
