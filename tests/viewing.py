@@ -82,11 +82,12 @@ def share_a_stream(cluster: Cluster, *subscribers: int) -> bool:
 class Watcher:
     """A `kvod watch` whose remote control is its standard input."""
 
-    def __init__(self, cluster: Cluster, subscriber: int, output: Path, *flags: object,
+    def __init__(self, cluster: Cluster, subscriber: int | None, output: Path, *flags: object,
                  title: str = TITLE) -> None:
         self.subscriber = subscriber
         self.notices: list[dict[str, Any]] = []
-        command = ("watch", title, "--subscriber", subscriber, "--json", "--output", "-", *flags)
+        who = () if subscriber is None else ("--subscriber", subscriber)
+        command = ("watch", title, *who, "--json", "--output", "-", *flags)
         with output.open("wb") as film:
             self.process = cluster.spawn(
                 *command, stdin=subprocess.PIPE, stdout=film, stderr=subprocess.PIPE, bufsize=0

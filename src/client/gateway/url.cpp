@@ -60,7 +60,7 @@ std::optional<Url> Url::parse(std::string_view given) {
   const absl::Cleanup free_uri = [&uri] { uriFreeUriMembersA(&uri); };
   Url url{.query = parameters_in(uri.query)};
   for (const UriPathSegmentA* part = uri.pathHead; part != nullptr; part = part->next) {
-    url.path += '/' + unescape(part->text);
+    url.path += '/' + url.segments.emplace_back(unescape(part->text));
   }
   if (url.path.empty()) url.path = "/";
   return url;

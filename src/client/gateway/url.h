@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/core/time.h"
 
@@ -13,6 +14,7 @@ namespace kvod::gateway {
 struct Url {
   std::string path;  // begins with a slash
   std::map<std::string, std::string> query;
+  std::vector<std::string> segments;  // of the path; one may hold a slash that was escaped
 
   // Takes any bytes. Empty unless they are a URI reference (RFC 3986), but for marks
   // such as [ and | that were left bare.

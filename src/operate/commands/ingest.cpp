@@ -9,6 +9,7 @@
 
 #include "base/core/error.h"
 #include "base/os/apart.h"
+#include "base/os/confinement.h"
 #include "base/os/resources.h"
 #include "base/os/write_error.h"
 #include "film/ingest/batch.h"
@@ -36,7 +37,8 @@ struct IngestOptions {
   bool disks_gone = false;
   bool dry_run = false;
   bool json = false;
-  cluster::Budgets budgets;  // of a dry run
+  std::vector<std::filesystem::path> inbox;  // of the API node whose job this is
+  cluster::Budgets budgets;                  // of a dry run
   std::optional<Seconds> longest_group;
   ingest::Choices choices;
   std::optional<store::Ladder> ladder;
@@ -94,8 +96,10 @@ Turn fail(const std::filesystem::path& file, std::string_view why, bool json) {
 }
 
 Turn ingest_one(ingest::Request request, const ingest::Delivery& delivery,
-                const ingest::Batch& batch, bool json) {
-  const Duration between_reports = ::isatty(STDERR_FILENO) != 0 ? 2s : 30s;
+                const ingest::Batch& batch, const IngestOptions& options) {
+  const bool json = options.json;
+  const bool is_watched = ::isatty(STDERR_FILENO) != 0 || !options.inbox.empty();
+  const Duration between_reports = is_watched ? 2s : 30s;
   Time next_report = std::chrono::steady_clock::now() + between_reports;
   const auto report_progress = [&](double share) {
     const Time now = std::chrono::steady_clock::now();
@@ -176,7 +180,7 @@ void ingest_all(const IngestOptions& options, const cluster::Budgets& budgets,
          .mark_of_keys = mark_of_keys,
          .disks_gone = options.disks_gone,
          .ladder = options.ladder},
-        film, batch, options.json);
+        film, batch, options);
     if (std::fflush(stdout) != 0) os::cannot_write("standard output");
     return turn;
   };
@@ -196,6 +200,13 @@ void ingest_all(const IngestOptions& options, const cluster::Budgets& budgets,
     std::this_thread::sleep_for(1s);
   }
   if (failed) throw CLI::RuntimeError(1);
+}
+
+// A sidecar or a link may name any file. The rest are scratch files, and what libraries load.
+void read_only_from(std::vector<std::filesystem::path> folders) {
+  folders.insert(folders.end(), {std::filesystem::temp_directory_path(), "/usr/lib",
+                                 "/usr/share/zoneinfo", "/proc/self/cgroup", "/sys/fs/cgroup"});
+  os::confine_reading(folders);
 }
 
 }  // namespace
@@ -255,10 +266,13 @@ void add_ingest(CLI::App& app) {
                   "The most that a title may take, in a dry run")
       ->check(at_least(1))
       ->needs(dry_run);
+  command.add_option("--job-from", options->inbox)->allow_extra_args(false)->group("");
   command.callback([options, load_cluster = add_cluster_option(command)] {
     if (options->dry_run) return ingest_all(*options, options->budgets, std::nullopt);
     const cluster::Cluster cluster = load_cluster();
-    ingest_all(*options, cluster.budgets, connect_to(cluster));
+    const ingest::Destination destination = connect_to(cluster);
+    if (!options->inbox.empty()) read_only_from(options->inbox);
+    ingest_all(*options, cluster.budgets, destination);
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/core/timecode.h"
 #include "operate/cluster/credentials.h"
+#include "operate/cluster/generated.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/subscriber_options.h"
@@ -47,7 +48,8 @@ using Action = Outcome (*)(const cluster::Cluster&, store::Subscribers&, Subscri
 Outcome show(const cluster::Cluster& cluster, store::Subscribers& store, SubscriberId subscriber) {
   const store::Subscribers::Account stored = store.read(subscriber);
   Directory directory = store::Catalog(cluster::store_config(cluster)).read();
-  office::add_generated_titles(cluster, directory);
+  const media::GeneratedCatalog generated(cluster::generated_spec(cluster));
+  for (const Title& title : generated.titles()) directory.put(title);
   const OrderedJson account = office::describe_account(stored, directory);
   return {account, account_text(account)};
 }

@@ -58,6 +58,10 @@ Title set_copies(const cluster::Cluster& cluster, const std::string& name, std::
   });
 }
 
+Title change(store::Catalog& catalog, const CLI::Option& name, const office::TitleChange& wanted) {
+  return catalog.amend(name.as<std::string>(), office::change_of(wanted)).title();
+}
+
 Title set_protection(store::Catalog& catalog, const std::string& name,
                      const std::optional<Protection>& protection) {
   return catalog.amend(name, [&](store::Film& film) { ingest::set_protection(film, protection); })
@@ -184,17 +188,14 @@ void add_titles(CLI::App& app) {
     store::Catalog catalog(cluster::store_config(cluster));
     std::optional<std::vector<Title>> changed;
     std::vector<std::string> refusals;
-    const auto change = [&](const CLI::Option* which, const office::TitleChange& wanted) {
-      changed = {catalog.amend(which->as<std::string>(), office::change_of(wanted)).title()};
-    };
     if (*retire) {
-      change(name, {.retires = true});
+      changed = {change(catalog, *name, {.retires = true})};
     } else if (*back) {
       changed = {unretire(cluster, catalog, retired->as<std::string>(), keep_places->count() > 0)};
     } else if (*rename) {
-      change(old_name, {.name = new_name->as<std::string>()});
+      changed = {change(catalog, *old_name, {.name = new_name->as<std::string>()})};
     } else if (*label) {
-      change(labelled, {.labels = *labels});
+      changed = {change(catalog, *labelled, {.labels = *labels})};
     } else if (*guide) {
       changed = {set_metadata(catalog, described->as<std::string>(), sidecar->as<std::string>(),
                               ingest::zone_of_licences(connect_to(cluster)),

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "film/media/asset_folder.h"
-#include "operate/cluster/generated.h"
 #include "operate/upkeep/reach.h"
 
 namespace kvod::office {
@@ -39,8 +38,13 @@ std::vector<FrameIndex> bookmarks_within(const Title& title, const store::Viewin
   return bookmarks;
 }
 
-// A title that has been purged is known only by its id.
-Json describe_viewing(TitleId id, const store::ViewingRecord& record, const Title* title) {
+}  // namespace
+
+bool has_a_position(const store::ViewingRecord& record) {
+  return !record.places.empty() || !record.bookmarks.empty();
+}
+
+Json describe_position(TitleId id, const store::ViewingRecord& record, const Title* title) {
   const store::SavedPlace* saved = record.places.summary();
   std::optional<FrameIndex> frame;
   if (saved != nullptr) frame = place_in(title, *saved).resume_frame();
@@ -54,32 +58,33 @@ Json describe_viewing(TitleId id, const store::ViewingRecord& record, const Titl
       {"screens", describe_screens(record.places, title)}};
 }
 
-}  // namespace
-
-void add_generated_titles(const cluster::Cluster& cluster, Directory& directory) {
-  const media::GeneratedCatalog generated(cluster::generated_spec(cluster));
-  for (const Title& title : generated.titles()) directory.put(title);
-}
-
-Json describe_account(const store::Subscribers::Account& account, const Directory& directory) {
+Json describe_positions(const Viewings& viewings, const Directory& directory) {
   std::vector<Json> positions;
-  for (const auto& [id, record] : account.viewings) {
-    if (record.places.empty() && record.bookmarks.empty()) continue;
-    positions.push_back(describe_viewing(id, record, directory.find_by_viewings(id)));
+  for (const auto& [id, record] : viewings) {
+    if (!has_a_position(record)) continue;
+    positions.push_back(describe_position(id, record, directory.find_by_viewings(id)));
   }
   std::ranges::stable_sort(positions, std::greater(),
                            [](const Json& position) { return position["saved_at"]; });
+  return positions;
+}
+
+Json describe_seats(const std::vector<store::Household::Seat>& seats) {
   Json playing = Json::array();
-  for (const store::Household::Seat& seat : account.playing) {
+  for (const store::Household::Seat& seat : seats) {
     playing.push_back({{"screen", seat.screen},
                        {"began", iso_date(seat.session.began)},
                        {"session", fmt::format("{:016x}", seat.session.number)}});
   }
+  return playing;
+}
+
+Json describe_account(const store::Subscribers::Account& account, const Directory& directory) {
   const std::optional<store::Date> since = account.blocked_since;
   return {{"blocked", since.has_value()},
           {"blocked_since", since ? Json(iso_date(*since)) : Json()},
-          {"playing", playing},
-          {"positions", positions}};
+          {"playing", describe_seats(account.playing)},
+          {"positions", describe_positions(account.viewings, directory)}};
 }
 
 Json block(const cluster::Cluster& cluster, store::Subscribers& store, SubscriberId subscriber) {

@@ -7,10 +7,13 @@
 
 namespace kvod::office {
 
-// Viewers have places in these too, though the store does not list them.
-void add_generated_titles(const cluster::Cluster& cluster, Directory& directory);
+using Viewings = std::map<TitleId, store::ViewingRecord>;
 
-// {blocked, blocked_since, playing, positions}, with the latest position first.
+bool has_a_position(const store::ViewingRecord& record);  // or a bookmark
+// A title that has been purged is null, and known only by its id.
+Json describe_position(TitleId id, const store::ViewingRecord& record, const Title* title);
+Json describe_positions(const Viewings& viewings, const Directory& directory);  // the latest first
+Json describe_seats(const std::vector<store::Household::Seat>& seats);
 Json describe_account(const store::Subscribers::Account& account, const Directory& directory);
 
 // Throws store::Unanswered if the block is stored, but some hub may not know of it.

@@ -49,11 +49,6 @@ Response Response::of(const nlohmann::json& json) {
           .text = json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
 }
 
-LastHop last_hop_of(const Channel& channel) {
-  if (channel.is_encrypted()) return LastHop::kEncrypted;
-  return channel.is_private() ? LastHop::kWithinMachine : LastHop::kClear;
-}
-
 asio::awaitable<void> send(Channel& channel, Response response, bool keep_alive) {
   if (response.status == HttpStatus::bad_request) channel.count(Incident::kMalformed);
   std::string text = head_of(response, keep_alive);

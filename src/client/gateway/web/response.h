@@ -1,16 +1,13 @@
 #pragma once
 
-#include <boost/beast/http/message.hpp>
-#include <boost/beast/http/string_body.hpp>
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/core/bytes.h"
 #include "client/gateway/channel.h"
-#include "client/gateway/web/approach.h"
+#include "client/gateway/web/reading.h"
 
 namespace kvod::gateway::web {
 
-using Request = boost::beast::http::request<boost::beast::http::string_body>;
 using HttpStatus = boost::beast::http::status;
 
 struct Response {
@@ -33,8 +30,6 @@ struct Response {
             .cause = status == HttpStatus::ok ? "" : words};
   }
 };
-
-LastHop last_hop_of(const Channel& channel);
 
 boost::asio::awaitable<void> send(Channel& channel, Response response, bool keep_alive);
 

@@ -1,9 +1,7 @@
 #include "client/gateway/web/site.h"
 
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
-#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
@@ -32,8 +30,6 @@ constexpr Duration kTimeToAsk = 30s;
 constexpr Duration kTimeToAskInAPause = 10min;
 constexpr Duration kTimeToAnswer = 2min;
 constexpr std::size_t kMostBodyBytes = 1024;  // only a ClearKey request has any
-// A browser adds the cookies of the whole domain, though the gateway sets none.
-constexpr std::uint32_t kMostHeadBytes = 32 << 10;
 
 const std::map<std::string_view, std::string_view> kFiles{
 #include "site.inc"
@@ -143,35 +139,6 @@ asio::awaitable<Response> route(const std::optional<Url>& url, const Request& re
   co_return file_at(url->path);
 }
 
-bool is_malformed(const boost::system::error_code& failure) {
-  return failure != http::error::end_of_stream &&
-         failure.category() == make_error_code(http::error::end_of_stream).category();
-}
-
-// Empty if the connection is to end.
-asio::awaitable<std::optional<Request>> read_request(Channel& channel,
-                                                     boost::beast::flat_buffer& input) {
-  constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
-  http::request_parser<Request::body_type> parser;
-  parser.header_limit(kMostHeadBytes);
-  parser.body_limit(kMostBodyBytes);
-  boost::system::error_code failure;
-  auto noting_failure = asio::redirect_error(asio::use_awaitable, failure);
-  co_await http::async_read_header(channel, input, parser, noting_failure);
-  if (!failure && !parser.is_done()) {
-    if (parser.get().version() >= 11 &&
-        boost::beast::iequals(parser.get()[http::field::expect], "100-continue")) {
-      co_await asio::async_write(channel, asio::buffer(kContinue), asio::use_awaitable);
-    }
-    co_await http::async_read(channel, input, parser, noting_failure);
-  }
-  if (is_malformed(failure)) {
-    co_await send(channel, say(http::status::bad_request, failure.message()), false);
-  }
-  if (failure) co_return std::nullopt;
-  co_return parser.release();
-}
-
 }  // namespace
 
 asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& services) {
@@ -180,9 +147,11 @@ asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& se
   if (services.tls != nullptr) co_await channel->offer_tls(*services.tls);
   boost::beast::flat_buffer input;
   for (bool keep_alive = true; keep_alive;) {
-    std::optional<Request> next = co_await read_request(*channel, input);
-    if (!next) co_return;
-    Request& request = *next;
+    auto [request, failure] = co_await read_request(*channel, input, kMostBodyBytes);
+    if (is_malformed(failure)) {
+      co_await send(*channel, say(http::status::bad_request, failure.message()), false);
+    }
+    if (failure) co_return;
     channel->close_after(kTimeToAnswer);
     co_await channel->take_turn();
     const std::optional<Url> url = url_of(request, services);

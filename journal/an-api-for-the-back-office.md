@@ -1,0 +1,44 @@
+# An API for the back office
+
+## The problem
+
+A model tried kvod as an operator would. Billing, the guide app and the catalog team all needed a shell and the cluster's key, which was its first reason not to launch.
+
+**The API is not a feature yet.** It lacks its cursor over records and its entry in the cluster file, so no command starts it. `tests/api/main.cpp` does, for the tests.
+
+## Decisions
+
+| Question | Options | Chosen |
+|---|---|---|
+| Where a route's work lives | Run the command and pass on its JSON; or a library that both call | `operate/office`. A process for each request would make three TLS handshakes with the store. Only ingest runs the command, for the reason below |
+| The HTTP server | cpp-httplib behind `http::Server`; or Beast, as in the gateway | Beast. The first reads no stranger's body and takes no operator's certificate. The gateway's reader of requests and its rule for proxies are used as they are |
+| The list of routes | A table in C++ beside the OpenAPI file; or the file alone | The file. The router reads each route's path, scope, parameters and fields from it, so the two cannot differ |
+| OpenAPI's version | 3.1; 3.0 | 3.0. I wrote 3.1 first, but Debian 12's only validator would fetch that version's schema from the network |
+| Checking a key | Ask the store for each request; or follow the list | Follow it, four times a second. A stranger then costs the store nothing, and holds no thread. A list that is 2 s old admits nobody, which is what bounds a revocation at a node that is cut off |
+| Keys in backups | Yes; no | No. A restore would bring a revoked key back, and a node that keeps no state could not know |
+| A place that a guide sets | Overwrite the screens' places; or save as a screen of its own | Screen 255, through the nodes' own writer. So it is ordered among the boxes' saves by the rules that exist. Saved as the box's screen, it would have ended that screen's grant in another film |
+| "Remove from continue watching" | Erase the place; mark it finished; save frame 0 | Frame 0. An erased place comes back with any late save, and a finished one would move "next up" on |
+| A token whose list of rights is empty | All titles, as for the command; or a refusal | A refusal. A billing system that found no rentals would otherwise open the whole catalog |
+
+## An ingest reads only its inbox
+
+Checking the path is not enough. A folder may hold links, a sidecar may be one, and a package names its movie and poster. Each could change between the check and the reading.
+
+| Option | Verdict |
+|---|---|
+| Check each file where ingest opens it | Not built. FFmpeg opens some by itself, and every new kind of sidecar would need the check |
+| A mount namespace | Not built. It needs root or a user namespace, which a hardened host may forbid |
+| **Landlock, in the command's process, once it has read the cluster's keys** | Built, in 30 lines. The kernel refuses the rest, so a link to the keys file gives nothing either |
+
+The process can also read its own scratch folder, `/usr/lib`, the time zones and its control group. A hard link in the inbox is a file of the inbox.
+
+## The cursor, on paper
+
+It must give every version of a finished record once, however late, through packing, moves of slices and failovers. None of these was built.
+
+| Option | Fault |
+|---|---|
+| etcd's revisions | Packing and moves rewrite records, and each group counts its own. etcd 3.4 also filters by revision only after reading a whole range |
+| A date in each record | A write may commit any time after it was dated, and a reader would scan every hour that might have changed |
+| A copy of each version in a log | It doubles the largest part of the store, and `forget` must rewrite the log |
+| A mark beside each record that a node creates or corrects, which the guards turn into numbered references in a log for each slice | The best so far. A `lost` record is made by silence and not by a write, so the marks of open sessions must be looked at again. Earlier versions stay in the record. A restore begins a new log, and old cursors get 410 |

@@ -1,0 +1,114 @@
+#include "operate/api/port.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/write.hpp>
+
+#include "base/net/listener.h"
+#include "base/tls/certificate.h"
+#include "client/gateway/web/approach.h"
+#include "client/gateway/web/reading.h"
+
+namespace kvod::api {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+namespace web = gateway::web;
+using namespace std::chrono_literals;
+
+// With the calls, that is half of the usual limit on open files.
+constexpr std::size_t kMostIdleConnections = 256;
+constexpr int kMostCalls = 256;
+constexpr Duration kTimeToAsk = 30s;
+constexpr Duration kTimeToTakeAnswer = 30s;
+
+asio::awaitable<void> send(net::Connection& connection, const Answer& answer, bool keep_alive) {
+  http::response<http::string_body> response(static_cast<http::status>(answer.status), 11);
+  response.set(http::field::content_type,
+               answer.is_a_problem() ? "application/problem+json" : "application/json");
+  response.set(http::field::cache_control, "no-store");
+  response.set("X-Content-Type-Options", "nosniff");
+  if (answer.status == Status::kUnauthorized) response.set(http::field::www_authenticate, "Bearer");
+  if (answer.status == Status::kTooMany || answer.status == Status::kUnavailable) {
+    response.set(http::field::retry_after, "1");
+  }
+  response.keep_alive(keep_alive);
+  response.body() = answer.body.dump(-1, ' ', false, Json::error_handler_t::replace);
+  response.prepare_payload();
+  connection.close_after(kTimeToTakeAnswer);
+  co_await http::async_write(connection, response, asio::use_awaitable);
+}
+
+Answer refusal_of(const boost::system::error_code& failure) {
+  if (failure == http::error::body_limit) {
+    return Answer::of({Status::kTooLarge, "a body has {} bytes at most", Request::kMostBodyBytes});
+  }
+  return Answer::of({Status::kBadRequest, "this is not HTTP: {}", failure.message()});
+}
+
+}  // namespace
+
+Port::Port(const cluster::Node& node, const Service& service)
+    : node_(node), service_(service), lobby_(kMostIdleConnections) {
+  if (!node.certificate.empty()) tls_ = tls::load_certificate(node.certificate, node.private_key);
+  net::listen(waiting_.get_executor(), node.address, [this](auto socket, net::Lobby::Host host) {
+    return serve(std::make_shared<net::Connection>(std::move(socket), host, lobby_));
+  });
+  waiter_ = std::jthread([this] { waiting_.run(); });
+}
+
+Port::~Port() {
+  waiting_.stop();
+  waiter_.join();
+  handlers_.stop();
+  handlers_.join();
+}
+
+asio::awaitable<void> Port::serve(std::shared_ptr<net::Connection> connection) {
+  connection->enter_lobby();
+  connection->close_after(kTimeToAsk);
+  if (tls_) co_await connection->offer_tls(*tls_);
+  boost::beast::flat_buffer input;
+  for (bool keep_alive = true; keep_alive;) {
+    auto [asked, failure] = co_await web::read_request(*connection, input, Request::kMostBodyBytes);
+    if (web::is_malformed(failure)) {
+      const Answer refusal = refusal_of(failure);
+      co_await send(*connection, refusal, false);
+    }
+    if (failure) co_return;
+    const web::Exposure exposure = web::exposure_of(asked, web::last_hop_of(*connection), node_);
+    // The answer to a HEAD may have no body, so its refusal must not be taken for the next answer.
+    keep_alive = asked.keep_alive() && asked.method() != http::verb::head;
+    Request request{std::string(asked.method_string()), std::string(asked.target()),
+                    std::string(asked[http::field::authorization]), std::move(asked.body()),
+                    exposure == web::Exposure::kNone};
+    const Answer answered = co_await answer(*connection, std::move(request));
+    co_await send(*connection, answered, keep_alive);
+    connection->close_after(kTimeToAsk);
+  }
+}
+
+// A connection that is owed the outcome of a call is not turned out for a stranger's.
+asio::awaitable<Answer> Port::answer(net::Connection& connection, Request request) {
+  auto received = service_.receive(std::chrono::steady_clock::now(), request);
+  if (auto* at_once = std::get_if<Answer>(&received)) co_return std::move(*at_once);
+  if (calls_ >= kMostCalls) {
+    co_return Answer::of({Status::kTooMany, "{} requests are waiting already", kMostCalls});
+  }
+  ++calls_;
+  const absl::Cleanup count_off = [this] { --calls_; };
+  connection.leave_lobby();
+  connection.keep_open();
+  const auto carry_out = [&]() -> asio::awaitable<Answer> {
+    co_return service_.carry_out(std::get<Call>(received));
+  };
+  Answer outcome = co_await asio::co_spawn(handlers_, carry_out, asio::use_awaitable);
+  connection.enter_lobby();
+  co_return outcome;
+}
+
+}  // namespace kvod::api

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <variant>
+
+#include "operate/api/call.h"
+#include "operate/api/gate.h"
+
+namespace kvod::api {
+
+// Turns requests into answers, and whatever goes wrong into a problem. Any thread may call it.
+class Service {
+ public:
+  // There must be a handler for each operation that takes a key.
+  Service(Gate& gate, Handlers handlers);
+
+  // Takes any bytes, and does not block.
+  std::variant<Call, Answer> receive(Time now, const Request& request) const;
+  // Blocks for as long as the store takes.
+  Answer carry_out(const Call& call) const;
+
+ private:
+  Answer answer_anybody(Time now, const Operation& operation) const;
+
+  Gate& gate_;
+  Router router_;
+  Handlers handlers_;
+};
+
+}  // namespace kvod::api
