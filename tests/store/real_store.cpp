@@ -48,18 +48,21 @@ bool every_thread_has_stopped(pid_t process) {
 
 }  // namespace
 
-RealStore::RealStore(std::size_t members) {
+RealStore::RealStore(std::size_t members, std::size_t groups) {
   std::string pattern = fs::temp_directory_path() / "kvod-store-test-XXXXXX";
   ensure(mkdtemp(pattern.data()) != nullptr, "a test gets a folder");
   root_ = pattern;
-  cluster::Cluster layout = slice_.lay_out(root_, {.servers = 1, .access_nodes = 1});
-  std::erase_if(layout.nodes, [&](const cluster::Node& node) { return node.name.id >= members; });
+  cluster::Cluster layout = slice_.lay_out(
+      root_, {.servers = 1, .access_nodes = 1, .store_groups = static_cast<std::uint32_t>(groups)});
+  std::erase_if(layout.nodes,
+                [&](const cluster::Node& node) { return node.name.id % 3 >= members; });
   nodes_.emplace(layout, KVOD_PROGRAM);
   config_ = cluster::store_config(layout);
 }
 
 RealStore::~RealStore() {
-  for (std::size_t member = 0; member < config_.members.size(); ++member) {
+  for (const cluster::Node& node : cluster().all(cluster::Role::kStore)) {
+    const std::size_t member = node.name.id;
     if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0) {
       fmt::print("--- member {}\n{}", member, nodes_->log_tail(name(member)));
     }
@@ -71,8 +74,8 @@ RealStore::~RealStore() {
 fs::path RealStore::folder(std::size_t member) const { return cluster().node(name(member)).folder; }
 
 RealStore& RealStore::start_all(Duration patience) {
-  for (std::size_t member = 0; member < config_.members.size(); ++member) start(member);
-  await_healthy(config_, patience);
+  for (const cluster::Node& node : cluster().all(cluster::Role::kStore)) start(node.name.id);
+  for (const StoreConfig& group : config_.groups()) await_healthy(group, patience);
   return *this;
 }
 

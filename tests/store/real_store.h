@@ -20,7 +20,8 @@ inline constexpr Duration kPatience = 120s;  // only ever spent by a test that f
 // Members run by `kvod store` on a slice of loopback, in a folder that goes with this object.
 class RealStore {
  public:
-  explicit RealStore(std::size_t members = 3);  // starts nothing
+  // Starts nothing. `groups` counts group 0. Member N of group G has the number 3 G + N.
+  explicit RealStore(std::size_t members = 3, std::size_t groups = 1);
   ~RealStore();
 
   const StoreConfig& config() const { return config_; }

@@ -92,6 +92,8 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
       const std::uint32_t ip = ips[id % ips.size()];
       std::uint16_t& port = next_ports.try_emplace(ip, kFirstPort).first->second;
       cluster.nodes.push_back({name, {ip, port}, root / "disks" / name.file_name()});
+      if (role == cluster::Role::kStore)
+        cluster.nodes.back().group = id / ClusterSpec::kStoreMembers;
       if (role == cluster::Role::kAccess && spec.hub_size > 0) {
         cluster.nodes.back().hub = std::to_string(spec.hub_of(static_cast<int>(id)));
       }
@@ -102,7 +104,7 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
       port += cluster::facts_of(role).ports;
     }
   };
-  deal(cluster::Role::kStore, machines.store, ClusterSpec::kStoreMembers);
+  deal(cluster::Role::kStore, machines.store, ClusterSpec::kStoreMembers * spec.all_store_groups());
   deal(cluster::Role::kServer, machines.servers, spec.servers);
   deal(cluster::Role::kAccess, machines.access, spec.access_nodes);
   deal(cluster::Role::kRelay, machines.relays, machines.relays.size());
@@ -119,6 +121,18 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
 
 cluster::Role cluster_role(Role role) { return cluster_name({role}).role; }
 cluster::NodeName cluster_name(NodeName name) { return cluster::NodeName::parse(name.to_string()); }
-NodeName lab_name(cluster::NodeName name) { return NodeName::parse(name.to_string()).value(); }
+
+NodeName lab_name(cluster::NodeName name) {
+  if (name.role == cluster::Role::kStore) name.id %= ClusterSpec::kStoreMembers;
+  return NodeName::parse(name.to_string()).value();
+}
+
+std::vector<cluster::NodeName> processes_of(const cluster::Cluster& cluster, NodeName name) {
+  std::vector<cluster::NodeName> processes;
+  for (const cluster::Node& node : cluster.all(cluster_role(name.role))) {
+    if (lab_name(node.name) == name) processes.push_back(node.name);
+  }
+  return processes;
+}
 
 }  // namespace kvod::lab

@@ -27,6 +27,8 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
 // Scenarios and cluster files name nodes alike, but know different roles.
 cluster::Role cluster_role(Role role);
 cluster::NodeName cluster_name(NodeName name);
+// A scenario's store:N is a machine, with the Nth member of every group.
 NodeName lab_name(cluster::NodeName name);
+std::vector<cluster::NodeName> processes_of(const cluster::Cluster& cluster, NodeName name);
 
 }  // namespace kvod::lab

@@ -6,6 +6,7 @@
 #include "base/io/loop.h"
 #include "lab/hosts/layout.h"
 #include "lab/run/flash.h"
+#include "lab/scenario/store_leader.h"
 #include "operate/cluster/credentials.h"
 #include "service/store/etcd/health.h"
 
@@ -69,10 +70,10 @@ std::optional<history::Fault> Faults::step(const std::function<Seconds()>& clock
     const cluster::Node& node = nodes_.cluster().node(cluster_name(target));
     if (!heals && dead_drives_[node.name]++ == 0) break_drive(node);
     if (heals && --dead_drives_[node.name] == 0) replace_drive(node);
-  } else if (heals) {
-    heal(step.fault, cluster_name(target));
   } else {
-    inflict(step.fault, cluster_name(target));
+    for (const cluster::NodeName process : processes_of(nodes_.cluster(), target)) {
+      heals ? heal(step.fault, process) : inflict(step.fault, process);
+    }
   }
   return history::Fault{.t = heals ? clock() : began,
                         .healed = heals,
@@ -84,8 +85,15 @@ std::optional<history::Fault> Faults::step(const std::function<Seconds()>& clock
 NodeName Faults::resolve(const FaultSpec& fault) {
   if (fault.index) return {fault.role, *fault.index};
   if (fault.role != Role::kStore) return {fault.role, busiest_(fault.role)};
-  last_leader_ = store::find_leader(cluster::store_config(nodes_.cluster())).value_or(last_leader_);
-  return {Role::kStore, static_cast<int>(last_leader_)};
+  std::vector<int> leaders;
+  for (const store::GroupHealth& group :
+       store::find_all_members(cluster::store_config(nodes_.cluster()))) {
+    if (const auto leader = store::leader_among(group.members)) {
+      leaders.push_back(static_cast<int>(*leader));
+    }
+  }
+  if (!leaders.empty()) last_leader_ = machine_with_most(leaders);
+  return {Role::kStore, last_leader_};
 }
 
 void Faults::afflict(std::size_t fault, cluster::NodeName node, bool begins) {

@@ -53,7 +53,7 @@ class Faults {
   std::map<cluster::NodeName, int> kills_;  // in force
   std::map<cluster::NodeName, int> dead_drives_;
   std::map<cluster::NodeName, int> pauses_;
-  std::size_t last_leader_ = 0;
+  int last_leader_ = 0;
 };
 
 }  // namespace kvod::lab

@@ -25,9 +25,12 @@ void Meters::read(Seconds t) {
     }
   }
   const Seconds ended = std::floor(t) - 1;
-  for (const cluster::Node& member : nodes_.cluster().all(cluster::Role::kStore)) {
-    const NodeName name = lab_name(member.name);
-    const Seconds cpu = nodes_.cpu_time(member.name);
+  for (int machine = 0; machine < ClusterSpec::kStoreMembers; ++machine) {
+    const NodeName name{Role::kStore, machine};
+    Seconds cpu = 0;
+    for (const cluster::NodeName member : processes_of(nodes_.cluster(), name)) {
+      cpu += nodes_.cpu_time(member);
+    }
     const Seconds used = cpu - std::exchange(store_cpu_[name], cpu);
     if (ended < 0 || ended >= duration_) continue;
     history_.write(history::Usage{.t = ended, .node = name, .cpu_cores = used});

@@ -113,7 +113,7 @@ std::vector<std::string> prefix_of(cluster::NodeName node, const PrivateNetwork&
                                    const CorePlan& cores) {
   std::vector<std::string> words = cores.confinement(parse_role(cluster::facts_of(node.role).name));
   if (node.role == cluster::Role::kStore) {
-    std::ranges::copy(network.entrance(static_cast<int>(node.id)), std::back_inserter(words));
+    std::ranges::copy(network.entrance(lab_name(node).index), std::back_inserter(words));
   }
   return words;
 }

@@ -19,6 +19,7 @@ constexpr int kFridayTitles = 6000;
 constexpr int kLeastFps = 6;  // or a block of 12 frames would be longer than a box's lead
 
 ClusterSpec read_cluster(Table table) {
+  constexpr int kMostStoreGroups = 64;
   const ClusterSpec friday;
   ClusterSpec cluster{
       .servers = static_cast<int>(table.integer("servers", 1, kMostNodes, friday.servers)),
@@ -37,6 +38,7 @@ ClusterSpec read_cluster(Table table) {
   if (table.has("hub_size")) {
     cluster.hub_size = static_cast<int>(table.integer("hub_size", 1, kMostNodes));
   }
+  cluster.store_groups = static_cast<int>(table.integer("store_groups", 1, kMostStoreGroups, 1));
   if (table.has("sites")) {
     cluster.sites = static_cast<int>(table.integer("sites", 1, cluster.servers));
   }

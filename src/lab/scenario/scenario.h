@@ -49,6 +49,8 @@ struct ClusterSpec {
 
   // Boxes reach only the nodes that are in the same hub as their home.
   int hub_of(int access_node) const { return hub_size > 0 ? access_node / hub_size : 0; }
+  // With several for viewers, group 0 has none.
+  int all_store_groups() const { return store_groups == 1 ? 1 : 1 + store_groups; }
   std::optional<int> site_of(NodeName node) const;
   std::vector<NodeName> nodes_of_site(int site) const;
   // The servers, with their sites and no addresses.

@@ -1,5 +1,7 @@
 #include "lab/simulate/faults.h"
 
+#include "lab/scenario/store_leader.h"
+
 namespace kvod::lab::simulate {
 namespace {
 
@@ -9,6 +11,26 @@ constexpr Seconds kSlowestElection = 1.4;
 
 }  // namespace
 
+Quorum::Quorum(World& world, int group)
+    : world_(world),
+      random_(world.scenario.seed, 'q' + 256 * group),
+      leader_(group % ClusterSpec::kStoreMembers) {
+  const int groups = world.scenario.cluster.store_groups;
+  for (int slice = 0; slice < store::kSlices; ++slice) {
+    slices_[slice] = groups == 1 || 1 + slice % groups == group;
+  }
+}
+
+void Quorum::set_available(bool available) {
+  available_ = available;
+  store::MemoryStore& store = world_.store;
+  if (slices_.all()) {
+    store.available = available;
+  } else {
+    store.unavailable = available ? store.unavailable & ~slices_ : store.unavailable | slices_;
+  }
+}
+
 void Quorum::fail(int member) {
   ++faults_[member];
   if (member == leader_ || std::ranges::count(faults_, 0) < 2) elect();
@@ -16,21 +38,24 @@ void Quorum::fail(int member) {
 
 void Quorum::heal(int member) {
   --faults_[member];
-  if (!world_.store.available) elect();
+  if (!available_) elect();
 }
 
 void Quorum::elect() {
-  world_.store.available = false;
+  set_available(false);
   const Duration election = to_duration(random_.between(kFastestElection, kSlowestElection));
   world_.scheduler.after(election, [this, term = ++term_] {
     if (term != term_ || std::ranges::count(faults_, 0) < 2) return;
     leader_ = static_cast<int>(std::ranges::find(faults_, 0) - faults_.begin());
-    world_.store.available = true;
+    set_available(true);
   });
 }
 
 Faults::Faults(World& world, Nodes& nodes, history::Writer& history)
-    : world_(world), nodes_(nodes), history_(history), quorum_(world) {
+    : world_(world), nodes_(nodes), history_(history) {
+  for (int group = 0; group < world.scenario.cluster.all_store_groups(); ++group) {
+    quorums_.emplace_back(world, group);
+  }
   for (const FaultSpec& fault : world.scenario.faults) {
     world.scheduler.at(to_time(fault.at), [this, &fault] { begin(fault); });
   }
@@ -61,7 +86,11 @@ void Faults::begin(const FaultSpec& fault) {
 
 int Faults::pick_target(const FaultSpec& fault) {
   if (fault.index) return *fault.index;
-  if (fault.role == Role::kStore) return quorum_.leader();
+  if (fault.role == Role::kStore) {
+    std::vector<int> leaders;
+    for (const Quorum& quorum : quorums_) leaders.push_back(quorum.leader());
+    return machine_with_most(leaders);
+  }
   const auto& nodes = nodes_.of(fault.role);
   return static_cast<int>(std::ranges::max_element(nodes, {}, &Node::last_streams) - nodes.begin());
 }
@@ -109,8 +138,9 @@ Faults::Undo Faults::strike_link(const FaultSpec& fault, Node& node) {
 Faults::Undo Faults::strike_store(const FaultSpec& fault, int member) {
   // Neither servers nor boxes talk to the store on the playing path.
   if (fault.from == Role::kServer || fault.from == Role::kBoxes) return [] {};
-  return hold(fault,
-              [this, member](bool out) { out ? quorum_.fail(member) : quorum_.heal(member); });
+  return hold(fault, [this, member](bool out) {
+    for (Quorum& quorum : quorums_) out ? quorum.fail(member) : quorum.heal(member);
+  });
 }
 
 Faults::Undo Faults::hold(const FaultSpec& fault, std::function<void(bool)> set) {

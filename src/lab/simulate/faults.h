@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <vector>
 
 #include "lab/history/writer.h"
@@ -8,10 +9,11 @@
 
 namespace kvod::lab::simulate {
 
-// The store as its clients feel it: away while it elects a leader, and while it has no quorum.
+// One group of the store as its clients feel it: away while it elects a leader, and while it has no
+// quorum.
 class Quorum {
  public:
-  explicit Quorum(World& world) : world_(world), random_(world.scenario.seed, 'q') {}
+  Quorum(World& world, int group);
 
   int leader() const { return leader_; }
   void fail(int member);
@@ -19,11 +21,14 @@ class Quorum {
 
  private:
   void elect();
+  void set_available(bool available);
 
   World& world_;
+  store::Slices slices_;
   Random random_;
   std::array<int, ClusterSpec::kStoreMembers> faults_{};
-  int leader_ = 0;
+  bool available_ = true;
+  int leader_;
   int term_ = 0;
 };
 
@@ -59,7 +64,7 @@ class Faults {
   World& world_;
   Nodes& nodes_;
   history::Writer& history_;
-  Quorum quorum_;
+  std::deque<Quorum> quorums_;
 };
 
 }  // namespace kvod::lab::simulate

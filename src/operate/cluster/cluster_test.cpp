@@ -220,6 +220,38 @@ TEST_F(ClusterTest, ReadsBackWhatItWroteEvenAfterTheFolderMoves) {
   EXPECT_EQ(read.emulation->plant, written.emulation->plant);
 }
 
+TEST_F(ClusterTest, EachGroupOfTheStoreHasItsOwnMembersInTheOrderOfTheirIds) {
+  save(read(fmt::format("{}{}{}", kAccess, kServer, R"(store = [
+      { id = 0, address = "10.0.0.1" }, { id = 9, address = "10.0.0.1:7500", group = 1 },
+      { id = 1, address = "10.0.0.2" }, { id = 7, address = "10.0.0.2:7500", group = 1 },
+      { id = 2, address = "10.0.0.3" }, { id = 8, address = "10.0.0.3:7500", group = 1 }])")));
+  const Cluster cluster = load(folder);
+  make_keys(cluster);
+  const std::vector<store::StoreConfig> groups = store_config(cluster).groups();
+  ASSERT_EQ(groups.size(), 2);
+  EXPECT_THAT(groups[0].ids, testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(groups[1].ids, testing::ElementsAre(7, 8, 9));
+  EXPECT_EQ(groups[1].members[2].to_string(), "10.0.0.1:7500");
+  EXPECT_EQ(place_in_group(cluster, cluster.node({Role::kStore, 9})), 2);
+  EXPECT_EQ(groups[1].of_group(0).members, groups[0].members);
+}
+
+TEST_F(ClusterTest, RefusesAGroupOfTheStoreThatIsNotWhole) {
+  const std::pair<std::string_view, std::string_view> cases[] = {
+      {R"({ id = 1, address = "10.0.0.2", group = 2 })", "group 1 has 0 members"},
+      {R"({ id = 1, address = "10.0.0.2", group = 1 }, { id = 2, address = "10.0.0.3", group = 1 })",
+       "group 1 has 2 members"},
+      {R"({ id = 0, address = "10.0.0.2", group = 1 })", "id: is used twice"},
+      {R"({ id = 1, address = "10.0.0.2", group = 65 })", "store.1.group"},
+      {R"({ id = 1, address = "10.0.0.2" })", "further members need a `group`"},
+  };
+  for (const auto& bad : cases) {
+    const std::string text = fmt::format(R"({}{}store = [{{ id = 0, address = "10.0.0.1" }}, {}])",
+                                         kAccess, kServer, bad.first);
+    EXPECT_THAT([&] { read(text); }, ThrowsMessage<UsageError>(HasSubstr(bad.second)));
+  }
+}
+
 TEST_F(ClusterTest, NeverReplacesKeys) {
   const Cluster cluster = read_with("");
   EXPECT_THAT([&] { load_keys(cluster); }, ThrowsMessage<Error>(HasSubstr("kvod keys")));

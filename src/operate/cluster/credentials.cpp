@@ -1,9 +1,11 @@
 #include "operate/cluster/credentials.h"
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/core/error.h"
 #include "base/os/durable.h"
+#include "service/store/known_groups.h"
 
 namespace kvod::cluster {
 
@@ -29,15 +31,33 @@ auth::Keys load_keys(const Cluster& cluster) {
 }
 
 store::StoreConfig store_config(const Cluster& cluster) {
-  store::StoreConfig config{.secret = load_keys(cluster).derive("store"), .keep = cluster.keep};
-  for (const Node& member : cluster.all(Role::kStore)) config.members.push_back(member.address);
-  return config;
+  std::vector<store::KnownGroups::Group> groups(1);
+  for (const Node& member : cluster.all(Role::kStore)) {
+    groups.resize(std::max<std::size_t>(groups.size(), member.group + 1));
+    groups[member.group].ids.push_back(member.name.id);
+    groups[member.group].members.push_back(member.address);
+  }
+  const auto known = std::make_shared<store::KnownGroups>();
+  known->hear(groups);
+  return {.members = groups[0].members,
+          .secret = load_keys(cluster).derive("store"),
+          .keep = cluster.keep,
+          .latest_move = groups[0].latest_move,
+          .latest_revision = groups[0].latest_revision,
+          .ids = groups[0].ids,
+          .known = known};
 }
 
 store::StoreConfig store_config(const Cluster& cluster, const Node& self) {
   store::StoreConfig config = store_config(cluster);
   config.source_ip = self.address.ip;
   return config;
+}
+
+std::size_t place_in_group(const Cluster& cluster, const Node& member) {
+  return std::ranges::count_if(cluster.all(Role::kStore), [&](const Node& other) {
+    return other.group == member.group && other.name < member.name;
+  });
 }
 
 }  // namespace kvod::cluster

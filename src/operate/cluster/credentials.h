@@ -15,5 +15,7 @@ auth::Keys load_keys(const Cluster& cluster);
 store::StoreConfig store_config(const Cluster& cluster);
 // For a node, whose connections come from its own address.
 store::StoreConfig store_config(const Cluster& cluster, const Node& self);
+// The number by which a store member's own group knows it: 0, 1 or 2, in the order of their ids.
+std::size_t place_in_group(const Cluster& cluster, const Node& member);
 
 }  // namespace kvod::cluster

@@ -11,6 +11,7 @@
 #include "film/media/generated.h"
 #include "operate/cluster/cluster.h"
 #include "operate/cluster/service_groups.h"
+#include "service/store/known_groups.h"
 
 namespace kvod::cluster {
 namespace {
@@ -150,6 +151,9 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
     node.flash = read_flash(table.table("flash"), node);
   }
   node.site = read_site(table, facts.role);
+  if (facts.role == Role::kStore) {
+    node.group = table.integer("group", 0, store::KnownGroups::kMost - 1, 0);
+  }
   if ((facts.role == Role::kServer || facts.role == Role::kAccess) && table.has("streams")) {
     node.streams = table.number("streams", Budgets::kFewestStreams, Budgets::kMostStreams);
   }
@@ -185,15 +189,28 @@ void read_nodes(Table& root, Cluster& cluster) {
   cluster.site_room = root.boolean("site_room", !names_racks);
 }
 
+void check_store(const Table& root, const std::vector<Node>& members) {
+  const std::uint32_t last_group = std::ranges::max(members, {}, &Node::group).group;
+  if (last_group == 0 && ((members.size() != 3 && members.size() != 1) ||
+                          members.back().name.id != members.size() - 1)) {
+    root.reject("store",
+                "must have three members, with the ids 0, 1 and 2, or member 0 alone; "
+                "further members need a `group`");
+  }
+  for (std::uint32_t group = 0; group <= last_group; ++group) {
+    const auto size = std::ranges::count(members, group, &Node::group);
+    if (size == 3 || size == 1) continue;
+    root.reject("store", fmt::format("group {} has {} members, and every group from 0 to {} must "
+                                     "have three, or one for a trial",
+                                     group, size, last_group));
+  }
+}
+
 void check_roles(const Table& root, const Cluster& cluster) {
   for (const Role role : {Role::kStore, Role::kServer, Role::kAccess}) {
     if (cluster.all(role).empty()) root.reject(facts_of(role).name, "at least one is required");
   }
-  const std::vector<Node> members = cluster.all(Role::kStore);
-  if ((members.size() != 3 && members.size() != 1) ||
-      members.back().name.id != members.size() - 1) {
-    root.reject("store", "must have three members, with the ids 0, 1 and 2, or member 0 alone");
-  }
+  check_store(root, cluster.all(Role::kStore));
   const std::vector<Node> access_nodes = cluster.all(Role::kAccess);
   for (const Node& gateway : cluster.all(Role::kGateway)) {
     if (!gateway.hub.empty() && std::ranges::count(access_nodes, gateway.hub, &Node::hub) == 0) {

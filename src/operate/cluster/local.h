@@ -22,8 +22,10 @@ class LoopbackSlice {
     std::uint32_t access_nodes = 2;
     bool gateway = false;
     std::uint32_t recorders = 0;
+    std::uint32_t store_groups = 1;  // in all
   };
-  // Three store members and these nodes, each at its own address, with their files in `folder`.
+  // These nodes, each at its own address, with their files in `folder`. The store has three
+  // addresses, with a member of every group at each.
   Cluster lay_out(const std::filesystem::path& folder, Size size) const;
 
   // For the boxes' sockets; `host` is below 2,048.

@@ -19,9 +19,10 @@ constexpr Duration kTimeToStopAlone = 30s;
 constexpr std::streamoff kLogTailBytes = 2000;
 
 std::optional<NodeName> find_unhealthy(const Cluster& cluster) {
-  const std::vector<store::MemberHealth> members = store::probe_members(store_config(cluster));
-  for (const Node& node : cluster.all(Role::kStore)) {
-    if (!members[node.name.id].serves()) return node.name;
+  for (const store::StoreConfig& group : store_config(cluster).groups()) {
+    for (const store::MemberHealth& member : store::probe_members(group)) {
+      if (!member.serves()) return NodeName{Role::kStore, member.number};
+    }
   }
   for (const Role role : {Role::kServer, Role::kAccess, Role::kGateway, Role::kRecorder}) {
     for (const Node& node : cluster.all(role)) {

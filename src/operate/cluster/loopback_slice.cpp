@@ -21,6 +21,7 @@ constexpr std::uint32_t kRecorders = 20;
 constexpr std::uint32_t kServers = 257;
 constexpr std::uint32_t kAccessNodes = 1281;
 constexpr std::uint32_t kBoxes = 2048;
+constexpr std::uint32_t kStoreMachines = 3;
 constexpr std::uint32_t kMostOfARole = 512;  // as many as the default multicast ranges hold
 
 std::uint32_t ip_in(std::uint32_t slice, std::uint32_t offset) {
@@ -77,7 +78,14 @@ Cluster LoopbackSlice::lay_out(const std::filesystem::path& folder, Size size) c
       cluster.nodes.push_back({name, address, root / name.file_name()});
     }
   };
-  add(Role::kStore, kStore, 3);
+  for (std::uint32_t id = 0; id < kStoreMachines * size.store_groups; ++id) {
+    const NodeName name{Role::kStore, id};
+    const RoleFacts& facts = facts_of(name.role);
+    const std::uint32_t group = id / kStoreMachines;
+    const Address address{ip_in(number_, kStore + id % kStoreMachines),
+                          static_cast<std::uint16_t>(facts.default_port + group * facts.ports)};
+    cluster.nodes.emplace_back(Node{name, address, root / name.file_name()}).group = group;
+  }
   add(Role::kServer, kServers, size.servers);
   add(Role::kAccess, kAccessNodes, size.access_nodes);
   add(Role::kGateway, kGateway, size.gateway ? 1 : 0);

@@ -96,6 +96,7 @@ toml::table to_toml(const Cluster& cluster) {
     toml::table entry{{"id", node.name.id},
                       {"address", node.address.to_string()},
                       {"folder", path_text(cluster, node.folder)}};
+    if (node.group != 0) entry.insert("group", node.group);
     if (!node.hub.empty()) entry.insert("hub", node.hub);
     if (node.rtsp_udp) entry.insert("rtsp_udp", true);
     if (node.clear_tokens) entry.insert("clear_tokens", true);

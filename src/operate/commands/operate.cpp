@@ -159,9 +159,9 @@ void add_store_replace(CLI::App& store) {
     const std::optional<Address> address =
         cluster::parse_address(*text, cluster::facts_of(node.name.role).default_port);
     if (!address) throw UsageError("\"{}\" is not an IPv4 address, such as 10.0.0.13", *text);
-    const Address before =
-        store::replace_member(cluster::store_config(cluster), *id, *address,
-                              [&] { cluster::readdress(cluster, node.name, *address); });
+    const Address before = store::replace_member(
+        cluster::store_config(cluster).of_group(node.group), cluster::place_in_group(cluster, node),
+        *address, [&] { cluster::readdress(cluster, node.name, *address); });
     command.conclude(
         {{"node", node.name.to_string()},
          {"from", before.to_string()},

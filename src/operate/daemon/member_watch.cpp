@@ -11,31 +11,42 @@ namespace {
 
 constexpr Duration kAskMembersEvery = std::chrono::seconds(10);
 
+std::string name_of(std::uint32_t id) {
+  return cluster::NodeName{cluster::Role::kStore, id}.to_string();
+}
+
+std::map<std::string, bool> none_faulty(const store::StoreConfig& config) {
+  std::map<std::string, bool> faulty;
+  for (const store::StoreConfig& group : config.groups()) {
+    for (std::size_t i = 0; i < group.members.size(); ++i) faulty[name_of(group.ids[i])] = false;
+  }
+  return faulty;
+}
+
 }  // namespace
 
 MemberWatch::MemberWatch(const store::StoreConfig& config)
-    : faulty_(config.members.size()),
+    : faulty_(none_faulty(config)),
       thread_([this, config](const std::stop_token& stop) { keep_asking(stop, config); }) {}
 
 std::map<std::string, bool> MemberWatch::faulty() const {
   if (!on_duty_) return {};
   const std::lock_guard lock(mutex_);
-  std::map<std::string, bool> named;
-  for (std::uint32_t id = 0; id < faulty_.size(); ++id) {
-    named[cluster::NodeName{cluster::Role::kStore, id}.to_string()] = faulty_[id];
-  }
-  return named;
+  return faulty_;
 }
 
-void MemberWatch::keep_asking(const std::stop_token& stop, store::StoreConfig config) {
+void MemberWatch::keep_asking(const std::stop_token& stop, const store::StoreConfig& config) {
   while (store::rest(stop, kAskMembersEvery)) {
     if (!on_duty_) continue;
     try {
-      const std::vector<store::MemberHealth> members = store::find_members(config);
+      const std::vector<store::GroupHealth> groups = store::find_all_members(config);
       const std::lock_guard lock(mutex_);
-      for (std::size_t id = 0; id < members.size(); ++id) {
-        faulty_.at(id) = std::ranges::count(store::troubles_of(members, id), Trouble::Grade::kFault,
-                                            &Trouble::grade) > 0;
+      for (const auto& [group, members] : groups) {
+        for (std::size_t i = 0; i < members.size(); ++i) {
+          faulty_[name_of(members[i].number)] =
+              std::ranges::count(store::troubles_of(members, i), Trouble::Grade::kFault,
+                                 &Trouble::grade) > 0;
+        }
       }
     } catch (const std::exception& error) {
       spdlog::warn("cannot ask the store's members how they are: {}", error.what());

@@ -5,7 +5,6 @@
 #include <mutex>
 #include <string>
 #include <thread>
-#include <vector>
 
 #include "service/store/store_config.h"
 
@@ -24,11 +23,11 @@ class MemberWatch {
   std::map<std::string, bool> faulty() const;
 
  private:
-  void keep_asking(const std::stop_token& stop, store::StoreConfig config);
+  void keep_asking(const std::stop_token& stop, const store::StoreConfig& config);
 
   std::atomic<bool> on_duty_ = true;
   mutable std::mutex mutex_;
-  std::vector<bool> faulty_;
+  std::map<std::string, bool> faulty_;
   std::jthread thread_;  // last, so that it ends first
 };
 

@@ -13,22 +13,25 @@ namespace kvod::daemon {
 
 void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
   const cluster::Node& node = cluster.node({cluster::Role::kStore, id});
-  const store::StoreConfig config = cluster::store_config(cluster, node);
+  const store::StoreConfig config = cluster::store_config(cluster, node).of_group(node.group);
+  const std::size_t place = cluster::place_in_group(cluster, node);
 
   io::Loop loop;
   std::stop_source stop;
   const io::StopSignals signals(loop, [&](Time) { stop.request_stop(); });
-  std::packaged_task member([&] { store::run_member(config, id, node.folder, stop.get_token()); });
+  std::packaged_task member(
+      [&] { store::run_member(config, place, node.folder, stop.get_token()); });
   std::future<void> outcome = member.get_future();
   const std::jthread thread([&] {
     member();
     loop.post([&](Time) { loop.stop(); });
   });
   const std::jthread expiry(
-      [&](const std::stop_token& ended) { store::run_expiry(config, id, ended); });
+      [&](const std::stop_token& ended) { store::run_expiry(config, place, ended); });
   const std::jthread forgetting(
       [&](const std::stop_token& ended) { store::run_forgetting(config, ended); });
-  const store::SilenceWatch silences(config);
+  std::optional<store::SilenceWatch> silences;
+  if (node.group == 0) silences.emplace(config);
   loop.run();
   outcome.get();
 }

@@ -19,9 +19,12 @@ using cluster::Role;
 
 Json status_of(const cluster::Cluster& cluster, const std::vector<store::MemberHealth>& members,
                const Node& node) {
-  const std::size_t index = node.name.id;
+  const std::size_t index = cluster::place_in_group(cluster, node);
   const store::MemberHealth& member = members[index];
-  Json status{{"healthy", true}, {"sound", member.is_sound()}, {"troubles", Json::array()}};
+  Json status{{"healthy", true},
+              {"group", node.group},
+              {"sound", member.is_sound()},
+              {"troubles", Json::array()}};
   for (const Trouble& trouble : store::troubles_of(members, index)) {
     status["troubles"].push_back({{"kind", trouble.kind},
                                   {"sentence", trouble.sentence},
@@ -43,7 +46,8 @@ Json status_of(const cluster::Cluster& cluster, const std::vector<store::MemberH
 
 std::string node_text(const Json& node) {
   if (node.contains("leads")) {
-    return fmt::format("{}, {:.1f} MB", node["leads"] ? "leads" : "follows",
+    return fmt::format("{}{}, {:.1f} MB", node["leads"] ? "leads" : "follows",
+                       node["group"] == 0 ? "" : " in group " + node["group"].dump(),
                        node["database_bytes"].get<double>() / 1e6);
   }
   if (node.contains("recordings")) {
@@ -225,15 +229,17 @@ std::vector<Node> possibly_running(const std::vector<Node>& nodes) {
 
 Json survey(const cluster::Cluster& cluster, Duration member_patience) {
   const cluster::AdminClient admin(cluster::load_keys(cluster));
-  store::StoreConfig config = cluster::store_config(cluster);
-  const std::vector<store::MemberHealth> members = store::find_members(config, member_patience);
+  const std::vector<store::GroupHealth> groups =
+      store::find_all_members(cluster::store_config(cluster), member_patience);
   std::vector<Node> asked = cluster.nodes;
   for (Node& node : asked) {
-    if (node.name.role == Role::kStore) node.address = config.members[node.name.id];
+    if (node.name.role != Role::kStore) continue;
+    node.address = groups[node.group].config.members[cluster::place_in_group(cluster, node)];
   }
   std::erase_if(asked, [](const Node& node) { return node.name.role == Role::kRelay; });
   std::vector<Json> nodes = ask_all(asked, [&](const Node& node) -> Json {
-    if (node.name.role == Role::kStore) return judged(status_of(cluster, members, node));
+    if (node.name.role == Role::kStore)
+      return judged(status_of(cluster, groups[node.group].members, node));
     if (node.name.role != Role::kGateway) {
       return judged(of_this_release(admin.get(node, "/status", {{"screens", "1"}})));
     }
@@ -311,11 +317,11 @@ KeyCensus take_key_census(const cluster::Cluster& cluster) {
     }
     store::StoreConfig config = cluster::store_config(cluster);
     config.secret = keys.derive("store");
-    const std::vector<store::MemberHealth> members =
-        store::find_members(config, store::kTimeToAnswer);
-    for (const Node& node : cluster.all(Role::kStore)) {
-      const store::MemberHealth& member = members[node.name.id];
-      if (member.answers || member.guard) names.insert(node.name.to_string());
+    for (const store::GroupHealth& group : store::find_all_members(config, store::kTimeToAnswer)) {
+      for (const store::MemberHealth& member : group.members) {
+        if (!member.answers && !member.guard) continue;
+        names.insert(cluster::NodeName{Role::kStore, member.number}.to_string());
+      }
     }
     return names;
   };

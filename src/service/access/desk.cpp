@@ -81,7 +81,8 @@ void Desk::describe(Time now, const auth::Caller& caller, const wire::Describe& 
       write_variant(variant, bitrate_kbps_, *description.add_variants());
     }
   }
-  if (const store::StopList& list = store_.stop_list(); list.stale) {
+  if (const store::StopList& list = store_.stop_list();
+      list.is_stale_for(caller.claim.subscriber)) {
     description.set_out_of_touch(true);
     const store::Date known_at = list.known_at(caller.claim.subscriber, now, boxes_.date(now));
     description.set_known_at_ms(known_at.time_since_epoch().count());
@@ -153,7 +154,7 @@ void Desk::recall(Time now, const auth::Caller& caller, const wire::Recall& requ
   empty.mutable_recalled()->set_session(session);
   if (const auto refusal = check_rights(caller.claim, *title, directory_, store_.stop_list())) {
     // The node that described the title to this box may know better.
-    if (store_.stop_list().stale) return;
+    if (store_.stop_list().is_stale_for(caller.claim.subscriber)) return;
     empty.mutable_recalled()->set_refusal_code(refusal->code);
     empty.mutable_recalled()->set_refusal(refusal->text);
     return boxes_.send(caller, empty);

@@ -23,7 +23,8 @@ std::optional<Refusal> Entitlement::refusal_of(Time now, const auth::Caller& cal
   const Title* title = directory_.find(id);
   if (title == nullptr) return check_purged(directory_, id);
   // The node that admitted it may have heard of an unblock or a label that this one has not.
-  if (list.stale && admitted > list.known_at(session.subscriber, now, boxes_.date(now))) {
+  if (list.is_stale_for(session.subscriber) &&
+      admitted > list.known_at(session.subscriber, now, boxes_.date(now))) {
     return std::nullopt;
   }
   return check_rights(caller.claim, *title, directory_, list);

@@ -81,9 +81,16 @@ void GrantLookup::settle(Time now, std::uint64_t number, Reply reply) {
 }
 
 void GrantLookup::advance(Time now) {
-  while (!open_.empty() &&
-         (store_.stop_list().stale || now >= open_.begin()->second.asked + kPatience)) {
-    settle(now, open_.begin()->first, Reply::kSilence);
+  const store::StopList& list = store_.stop_list();
+  for (auto next = open_.begin(); next != open_.end();) {
+    const std::uint64_t number = next->first;
+    const Question& question = next->second;
+    if (list.is_stale_for(question.search.screen.first) || now >= question.asked + kPatience) {
+      settle(now, number, Reply::kSilence);
+    } else if (list.stale_slices.none()) {
+      return;  // the rest were asked later
+    }
+    next = open_.upper_bound(number);
   }
 }
 

@@ -247,9 +247,10 @@ void Reporter::answered(Time now, const store::SessionReport& told) {
 }
 
 bool Reporter::is_settled() const {
-  return store_.stop_list().stale || std::ranges::all_of(unanswered_, [](const auto& entry) {
-           return entry.second.report.end == SessionEnd::kNotYet;
-         });
+  return std::ranges::all_of(unanswered_, [this](const auto& entry) {
+    return entry.second.report.end == SessionEnd::kNotYet ||
+           store_.stop_list().is_stale_for(entry.first.subscriber);
+  });
 }
 
 void Reporter::check_guesses(Time now) {
@@ -279,14 +280,17 @@ bool Reporter::send_if_due(Time now, Queue::iterator place) {
   Unanswered& entry = place->second;
   if (now < entry.due) return false;
   ++entry.tries;
+  // Reports for a group that is out of reach would fill the window, and hold up the other groups'.
+  const store::StopList& list = store_.stop_list();
+  if (!list.stale && list.is_stale_for(place->first.subscriber)) return false;
   const auto error = guessed_.error_of(place->first);
   if (!error) return false;
   // Repeats cost a store that is out of reach nothing, and it must have them soon after its return.
-  if (store_.stop_list().stale) entry.repeats = 0;
+  if (list.stale) entry.repeats = 0;
   entry.due = now + kRepeat.ceiling(entry.repeats++);
   // A store that is out of reach may hold the report for long, so it is given no proof of play.
   store::SessionReport report = redated(entry.report, *error);
-  if (store_.stop_list().stale) report.presence.play.reset();
+  if (list.stale) report.presence.play.reset();
   ++counters_["reports_sent"];
   in_flight_[++sent_] = now;
   store_.report(report, [this, number = sent_, told = entry.report](Time then) {

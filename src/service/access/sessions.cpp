@@ -114,7 +114,7 @@ void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& 
           entitlement_.refusal_of(now, caller, title->id, report.name, {}, report.name.began)) {
     write_refusal(*refusal, *answer.mutable_checked_in());
   } else {
-    if (store_.stop_list().stale) return;
+    if (store_.stop_list().is_stale_for(caller.claim.subscriber)) return;
     reporter_.stand_in(now, report, title->timeline, want);
     describe_end(title->timeline.extent, *answer.mutable_checked_in());
   }
@@ -166,11 +166,16 @@ void Sessions::follow_store(Time now) {
     for (const Session& session : table_.all()) reporter_.report_afresh(now, session);
   }
   // Until a box hears that this node is out of touch, it asks no peer for blocks.
-  if (std::exchange(out_of_touch_, list.stale) == list.stale) return;
+  const store::Slices out_of_touch = list.stale ? ~store::Slices() : list.stale_slices;
+  const store::Slices changed = std::exchange(out_of_touch_, out_of_touch) ^ out_of_touch;
+  if (changed.none()) return;
   Time turn = now;
   const Duration between =
       std::clamp(kNewsSpreadOver / (std::ssize(table_) + 1), kLeastBetweenNews, kMostBetweenNews);
-  for (Session& session : table_.all()) report_soon(turn += between, session);
+  for (Session& session : table_.all()) {
+    if (changed[store::slice_of(session.caller.claim.subscriber)])
+      report_soon(turn += between, session);
+  }
 }
 
 // A box answers a Status that it has not asked for, so a roll call need not wait for a keep-alive.

@@ -120,7 +120,7 @@ class Sessions {
   Time tidy_at_{};
   Time households_at_{};
   std::uint32_t stores_found_ = 0;
-  bool out_of_touch_ = false;  // as the boxes have been told
+  store::Slices out_of_touch_;  // as the boxes have been told
 };
 
 }  // namespace kvod::access

@@ -62,7 +62,7 @@ void Sessions::send_status(Time now, Session& session) {
   status.set_go_elsewhere(session.sent_away || is_shunned(session) ||
                           (status.granted() < session.command && waits_in_vain(session)));
   status.set_wants_heard(session.wants_heard);
-  status.set_out_of_touch(store_.stop_list().stale);
+  status.set_out_of_touch(store_.stop_list().is_stale_for(session.caller.claim.subscriber));
   status.set_busy(governor_.is_short_of_time());
   status.set_peers_busy(governor_.peers_are_short_too());
   if (session.standby) status.set_standby(raw(*session.standby));

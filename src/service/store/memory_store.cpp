@@ -44,12 +44,13 @@ void MemoryStore::report(Time now, const SessionReport& report) {
 
 // Each request draws its own delay, so that they overtake one another as real batches do.
 template <typename Commit, typename Done>
-void MemoryStore::Client::submit(Random& random, const Commit& commit, Done done) {
+void MemoryStore::Client::submit(SubscriberId subscriber, Random& random, const Commit& commit,
+                                 Done done) {
   if (!reachable) return;
   const Duration half = to_duration(to_seconds(store_.commit_delay) * random.between(.5, 1));
-  store_.schedule_(half, [&store = store_, &random, self = std::weak_ptr(self_), half, commit,
-                          done = std::move(done)](Time then) {
-    if (!store.available) return;
+  store_.schedule_(half, [&store = store_, &random, self = std::weak_ptr(self_), half, subscriber,
+                          commit, done = std::move(done)](Time then) {
+    if (!store.available || store.unavailable[slice_of(subscriber)]) return;
     const auto result = commit(store, then);
     if (random.chance(store.answer_loss)) return;
     store.schedule_(half, [self, result, done](Time now) {
@@ -65,7 +66,7 @@ std::optional<Date> MemoryStore::Client::agreed_date(Time now) const {
 void MemoryStore::Client::recall(Viewing viewing, std::uint8_t screen,
                                  std::function<void(Time, const Recalled&)> done) {
   submit(
-      store_.random_,
+      viewing.subscriber, store_.random_,
       [=](MemoryStore& store, Time) { return store.records_[viewing].recall(screen); },
       std::move(done));
 }
@@ -73,14 +74,14 @@ void MemoryStore::Client::recall(Viewing viewing, std::uint8_t screen,
 void MemoryStore::Client::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
   const bool is_the_nodes_own = save.kind == Save::Kind::kNoPlace && save.sequence == 0;
   submit(
-      is_the_nodes_own ? store_.random_for_grants_ : store_.random_,
+      save.viewing.subscriber, is_the_nodes_own ? store_.random_for_grants_ : store_.random_,
       [=](MemoryStore& store, Time now) { return store.save(now, save); }, std::move(done));
 }
 
 void MemoryStore::Client::list(SubscriberId subscriber,
                                std::function<void(Time, const std::vector<Position>&)> done) {
   submit(
-      store_.random_, [=](MemoryStore& store, Time) { return store.list(subscriber); },
+      subscriber, store_.random_, [=](MemoryStore& store, Time) { return store.list(subscriber); },
       std::move(done));
 }
 
@@ -89,13 +90,15 @@ void MemoryStore::Client::report(const SessionReport& report, std::function<void
     store.report(now, report);
     return true;
   };
-  submit(store_.random_for_reports_, commit,
+  submit(report.name.subscriber, store_.random_for_reports_, commit,
          [done = std::move(done)](Time now, bool) { done(now); });
 }
 
 const StopList& MemoryStore::Client::stop_list() const {
   if (reachable && store_.available) {
     last_heard_.reset();
+    // Nothing changes in a group that has no leader, so its part of the list needs no copy.
+    store_.stop_list.stale_slices = store_.unavailable;
     return store_.stop_list;
   }
   if (!last_heard_) last_heard_.emplace(store_.stop_list).stale = true;

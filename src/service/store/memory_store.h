@@ -27,6 +27,7 @@ class MemoryStore {
   // These may change at any time.
   Duration commit_delay = std::chrono::milliseconds(20);  // a request takes 1 to 2 times this
   bool available = true;   // while false, as with no leader, every request is lost
+  Slices unavailable;      // likewise, for the subscribers of some groups
   double answer_loss = 0;  // the share of requests that commit and are never answered
 
   std::uint64_t fenced_saves() const { return fenced_saves_; }       // by what was done later
@@ -78,7 +79,7 @@ class MemoryStore::Client final : public SessionStore {
 
  private:
   template <typename Commit, typename Done>
-  void submit(Random& random, const Commit& commit, Done done);
+  void submit(SubscriberId subscriber, Random& random, const Commit& commit, Done done);
 
   MemoryStore& store_;
   mutable std::optional<StopList> last_heard_;

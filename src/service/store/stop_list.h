@@ -7,6 +7,7 @@
 #include "base/core/time.h"
 #include "service/store/household.h"
 #include "service/store/orders.h"
+#include "service/store/slice.h"
 
 namespace kvod::store {
 
@@ -18,7 +19,12 @@ struct StopList {
   bool stale = false;                            // the store is out of reach, and may know better
   std::optional<Time> stale_since;               // unless it has never been reached
   std::uint32_t stores_found = 0;                // a new one knows of no session
+  // The same as `stale`, for the subscribers of some groups. `stale_since` is then the earliest.
+  Slices stale_slices;
 
+  bool is_stale_for(SubscriberId subscriber) const {
+    return stale || stale_slices[slice_of(subscriber)];
+  }
   bool blocks(SubscriberId subscriber) const {
     const auto found = orders.find(subscriber);
     return found != orders.end() && found->second.blocked_since.has_value();
@@ -26,7 +32,7 @@ struct StopList {
   // The date as of which it is sure of a subscriber's rights. `date` is the present one.
   Date known_at(SubscriberId subscriber, Time now, Date date) const {
     constexpr std::chrono::seconds kTimeToNotice{10};
-    if (!stale) return date;
+    if (!is_stale_for(subscriber)) return date;
     const auto found = orders.find(subscriber);
     const Date ordered = found == orders.end() ? Date{} : found->second.decided;
     if (!stale_since) return ordered;
@@ -52,8 +58,8 @@ struct StopList {
   std::optional<Date> roll_call_for(const SessionName& session,
                                     std::optional<AccessId> node) const {
     const auto found = households.find(session.subscriber);
-    const bool awaited =
-        !stale && found != households.end() && found->second.awaits_answer(session, node);
+    const bool awaited = !is_stale_for(session.subscriber) && found != households.end() &&
+                         found->second.awaits_answer(session, node);
     return awaited ? found->second.roll_call : std::nullopt;
   }
 };

@@ -30,7 +30,10 @@ struct Retention {
   bool operator==(const Retention&) const = default;
 };
 
-// All that a member or a client needs to know of the store.
+class KnownGroups;
+
+// All that a member or a client needs to know of one group of the store, which is one etcd. A store
+// as a whole is passed as its group 0.
 struct StoreConfig {
   std::vector<Address> members;  // three, or one; in the same order on every machine
   KeyRing secret;                // the certificates for mutual TLS are derived from it
@@ -38,6 +41,15 @@ struct StoreConfig {
   Retention keep;
   std::shared_ptr<LatestMove> latest_move = std::make_shared<LatestMove>();  // copies share it
   std::shared_ptr<LatestRevision> latest_revision = std::make_shared<LatestRevision>();  // likewise
+
+  std::uint32_t group = 0;
+  std::vector<std::uint32_t> ids{0, 1, 2};  // of the members, in the cluster file
+  std::shared_ptr<KnownGroups> known;       // null in a store that can have no other group
+
+  // Groups are numbered from 0, with no gap. A process may learn of more while it runs.
+  std::size_t count_groups() const;
+  StoreConfig of_group(std::size_t number) const;
+  std::vector<StoreConfig> groups() const;
 
   // With the members where they were last heard to be.
   StoreConfig current() const {

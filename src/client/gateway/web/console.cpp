@@ -8,9 +8,10 @@ namespace kvod::gateway::web {
 
 nlohmann::json console_figures(cluster::Cluster cluster, const store::StoreConfig& store,
                                const std::string& title) {
-  const std::vector<Address> members = store.current().members;
   for (cluster::Node& node : cluster.nodes) {
-    if (node.name.role == cluster::Role::kStore) node.address = members.at(node.name.id);
+    if (node.name.role != cluster::Role::kStore) continue;
+    node.address =
+        store.of_group(node.group).current().members.at(cluster::place_in_group(cluster, node));
   }
   nlohmann::json figures = upkeep::survey(cluster);
   std::vector<cluster::Node> streaming;

@@ -8,10 +8,11 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <optional>
 
-#include "base/tls/credentials.h"
+#include "service/store/etcd/credentials.h"
 #include "service/store/etcd/grpc_session.h"
 #include "service/store/etcd/requests.h"
 
@@ -53,20 +54,24 @@ class Limit {
 };
 using enum Limit::IfOverslept;
 
-// Deriving the credentials costs more than a handshake, so connections share the last ones.
+// Deriving the credentials costs more than a handshake, so connections share their group's last
+// ones.
 std::shared_ptr<asio::ssl::context> tls_for(const StoreConfig& config) {
   struct Last {
-    std::mutex mutex;
     KeyRing secret;
     std::vector<Address> members;
     std::shared_ptr<asio::ssl::context> context;
   };
-  static Last& last = *new Last;  // never destroyed, as OpenSSL may have gone by then
-  const std::scoped_lock lock(last.mutex);
+  struct Shared {
+    std::mutex mutex;
+    std::map<std::uint32_t, Last> by_group;
+  };
+  static Shared& shared = *new Shared;  // never destroyed, as OpenSSL may have gone by then
+  const std::scoped_lock lock(shared.mutex);
+  Last& last = shared.by_group[config.group];
   if (!last.context || last.secret != config.secret || last.members != config.members) {
     auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
-    tls::use_credentials(context->native_handle(),
-                         tls::derive_credentials(config.secret, config.members));
+    tls::use_credentials(context->native_handle(), credentials_of(config));
     last.secret = config.secret;
     last.members = config.members;
     last.context = std::move(context);

@@ -111,7 +111,7 @@ Troubles troubles_in_serving(const std::vector<MemberHealth>& members, std::size
     return {{"member_cut_off",
              fmt::format("it and store:{} cannot reach each other, so the store stops if the third "
                          "member fails. Check the network and the firewalls between them",
-                         *other)}};
+                         members[*other].number)}};
   }
   const GuardReport& guard = *member.guard;
   if (guard.compactions_waiting == 0 && guard.compaction_s < kLongestCompaction) return {};
@@ -131,7 +131,10 @@ std::vector<MemberHealth> probe_members(const StoreConfig& config, Duration pati
     probes.push_back(std::async(std::launch::async, probe, std::cref(config), member, patience));
   }
   std::vector<MemberHealth> members(probes.size());
-  std::ranges::transform(probes, members.begin(), &std::future<MemberHealth>::get);
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    members[i] = probes[i].get();
+    members[i].number = config.ids[i];
+  }
   return members;
 }
 
@@ -141,6 +144,20 @@ std::vector<MemberHealth> find_members(StoreConfig& config, Duration patience) {
   if (!placement || placement->members == config.members) return members;
   config.members = placement->members;
   return probe_members(config, patience);
+}
+
+std::vector<GroupHealth> find_all_members(const StoreConfig& config, Duration patience) {
+  std::vector<std::future<GroupHealth>> probes;
+  for (const StoreConfig& listed : config.groups()) {
+    probes.push_back(std::async(std::launch::async, [group = listed.current(), patience]() mutable {
+      std::vector<MemberHealth> members = find_members(group, patience);
+      if (const auto placement = newest_placement(members)) group.latest_move->hear(*placement);
+      return GroupHealth{std::move(group), std::move(members)};
+    }));
+  }
+  std::vector<GroupHealth> groups(probes.size());
+  std::ranges::transform(probes, groups.begin(), &std::future<GroupHealth>::get);
+  return groups;
 }
 
 std::optional<Placement> newest_placement(const std::vector<MemberHealth>& members) {

@@ -6,7 +6,6 @@
 #include <charconv>
 
 #include "base/core/crowd_subscribers.h"
-#include "base/core/random.h"
 
 namespace kvod::store::keys {
 namespace {
@@ -22,7 +21,6 @@ std::string hex_if_any(std::optional<FilmKey> key) {
 
 }  // namespace
 
-int slice_of(SubscriberId subscriber) { return static_cast<int>(mix(raw(subscriber)) % kSlices); }
 std::string slice(int index) { return fmt::format("{}{:02x}/", kViewings, index); }
 
 std::vector<std::string> divisions() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "service/store/session_store.h"
+#include "service/store/slice.h"
 
 // Where everything lies in etcd. Numbers are in hexadecimal, so that etcdctl can show and take
 // them.
@@ -36,6 +37,7 @@ inline constexpr std::string_view kPackedUntil = "packed-until/";
 inline constexpr std::string_view kStopList = "stop/";  // all that access nodes follow besides
 inline constexpr std::string_view kOrders = "stop/blocked/";
 inline constexpr std::string_view kDisplaced = "stop/displaced/";
+inline constexpr std::string_view kGroups = "stop/groups";  // in group 0: where the others are
 inline constexpr std::string_view kForgotten = "forgotten/";
 // A tombstone has come back to the store, which may hold what it stands for.
 inline constexpr std::string_view kTombstoneCame = "tombstone-came";
@@ -57,9 +59,8 @@ inline constexpr std::string_view kAudit = "audit";
 inline constexpr std::string_view kRestoring = "restoring";
 inline constexpr std::string_view kRestorers = "restorer/";  // each restore's mark, while it runs
 
-// Subscribers are spread evenly over slices, so that a backup reads small ranges.
-inline constexpr int kSlices = 256;
-int slice_of(SubscriberId subscriber);
+using store::kSlices;
+using store::slice_of;
 std::string slice(int index);
 
 // In order, the places at which to cut all keys into small ranges.

@@ -10,6 +10,7 @@
 #include "base/core/error.h"
 #include "base/os/durable.h"
 #include "base/os/replace_file.h"
+#include "service/store/etcd/credentials.h"
 #include "service/store/etcd/guard_report.h"
 #include "service/store/etcd/requests.h"
 #include "service/store/member/wal_file.h"
@@ -19,8 +20,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Such as "member 1 of", and the addresses. In group 2 it is "member 2.1 of".
 std::string describe(const StoreConfig& config, std::size_t index) {
-  std::string text = fmt::format("member {} of", index);
+  std::string text = config.group == 0 ? fmt::format("member {} of", index)
+                                       : fmt::format("member {}.{} of", config.group, index);
   for (const Address& member : config.members) text += " " + member.to_string();
   return text;
 }
@@ -33,6 +36,12 @@ constexpr std::size_t kWordsBeforeAddresses = 3;
 
 std::vector<std::string> words_of(const std::string& identity) {
   return absl::StrSplit(identity, ' ');
+}
+
+std::string group_in(const std::string& identity) {
+  const std::size_t dot = identity.find('.');
+  const std::size_t number = identity.find(' ') + 1;
+  return dot < identity.find(" of") ? identity.substr(number, dot - number) : "0";
 }
 
 constexpr std::string_view kChecksumMark = "crc32c";
@@ -59,13 +68,18 @@ MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t
     : root_(std::move(root)),
       index_(index),
       identity_(describe(config, index)),
-      credentials_(tls::derive_credentials(config.secret, config.members)) {
+      credentials_(credentials_of(config)) {
   make_private_folder(root_);
 
   // etcd would carry on under the identity and addresses in its data, whatever it is told.
   const std::string before = read_identity();
   if (!fs::exists(data()) || !before.starts_with("member")) {
     write_identity(identity_);
+  } else if (group_in(before) != group_in(identity_)) {
+    throw Error(
+        "{} holds the data of the store's group {}, and the cluster file has store:{} in group {}: "
+        "mend the file, or give this member a folder of its own",
+        root_.string(), group_in(before), config.ids[index], config.group);
   } else if (const std::vector was = words_of(before), is = words_of(identity_);
              was.size() != is.size() || was[1] != is[1] ||
              (config.members.size() == 1 && was != is)) {

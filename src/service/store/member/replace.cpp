@@ -34,7 +34,8 @@ void tell(const StoreConfig& config, std::size_t member, const Placement& placem
     }
     std::this_thread::sleep_for(kBetweenTries);
   } while (std::chrono::steady_clock::now() < give_up);
-  throw Error("store:{} has not confirmed the move; give the same command again", member);
+  throw Error("store:{} has not confirmed the move; give the same command again",
+              config.ids[member]);
 }
 
 // No member serves during an election or its own start, so only a fault that lasts refuses a move.
@@ -67,7 +68,8 @@ void require_others_to_hold_all(const std::vector<MemberHealth>& members, std::s
   for (const std::size_t other : others(member)) {
     if (members[other].keeps_up() || (waits_with_a_log(members[other]) && !can_be_asked)) continue;
     throw Error("store:{} is not moved, as it may hold the only copy of a save: store:{} is {}",
-                member, other, members[other].guard ? "not yet sound" : "down");
+                members[member].number, members[other].number,
+                members[other].guard ? "not yet sound" : "down");
   }
 }
 
@@ -79,7 +81,7 @@ Address replace_member(StoreConfig config, std::size_t member, Address address,
   Placement placement = await_a_safe_move(config, member, address);
   for (const std::size_t other : others(member)) {
     if (placement.members[other] == address) {
-      throw UsageError("store:{} is at {}", other, address.to_string());
+      throw UsageError("store:{} is at {}", config.ids[other], address.to_string());
     }
   }
   agreed();

@@ -2,6 +2,7 @@
 
 #include "base/http/server.h"
 #include "base/os/entropy.h"
+#include "service/store/etcd/credentials.h"
 #include "service/store/etcd/requests.h"
 #include "service/store/member/peer_disk.h"
 
@@ -46,8 +47,7 @@ RollCall::RollCall(const StoreConfig& config, std::size_t self, const MemberFold
       self_(self),
       folder_(folder),
       clock_(config, OwnClock::kIgnored),
-      server_(std::make_unique<http::Server>(
-          kThreads, tls::derive_credentials(config.secret, config.members))) {
+      server_(std::make_unique<http::Server>(kThreads, credentials_of(config))) {
   const Placement listed{.members = config.members};
   const Placement kept = folder.placement().value_or(listed);
   adopt(kept.outranks(listed) ? kept : listed);

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string_view>
+
+#include "service/store/store_config.h"
+
+// Group 0 says where the other groups are. So a node or a command follows its subscribers to a
+// group that its own cluster file does not have yet.
+namespace kvod::store {
+
+class Client;
+
+// `first` is a client of group 0. It never takes a group off the list. Throws Error.
+void announce_groups(Client& first, const StoreConfig& config);
+
+// Adds those of a value of keys::kGroups to the process's own. Throws Error if it cannot be read.
+void learn_groups(const StoreConfig& config, std::string_view announced);
+void learn_groups(const StoreConfig& config, Client& first);
+
+}  // namespace kvod::store
