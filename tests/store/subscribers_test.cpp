@@ -50,6 +50,7 @@ class Keeping : public testing::Test {
 
   RealStore store_{1};
   Client client_{store_.start_all().config(), kPatience};
+  Router router_{store_.config(), kPatience};
   Subscribers subscribers_{store_.config()};
   Date now_ = date_now();
 };
@@ -79,7 +80,7 @@ TEST_F(Keeping, FindsASessionOfAnyLengthByItsEndAndPassesOverHoursThatWereOverBe
   pack_records(client_, {}, now_);
   EXPECT_THAT(listed(subscribers_, lately), ElementsAre(2, 3));
   EXPECT_THAT(listed(subscribers_, {kAnn, lately.ended_since}), ElementsAre(2));
-  EXPECT_THAT(find_record_ranges(client_, {}, now_ + 1h), IsEmpty());
+  EXPECT_THAT(find_record_ranges(router_, {}, now_ + 1h), IsEmpty());
 }
 
 TEST_F(Keeping, AnOlderBackupBringsBackNobodyWhoWasForgottenHoweverLongAgo) {
@@ -87,8 +88,8 @@ TEST_F(Keeping, AnOlderBackupBringsBackNobodyWhoWasForgottenHoweverLongAgo) {
   const std::filesystem::path file = store_.scratch("backup");
   back_up(store_.config(), file);
   subscribers_.forget(kAnn);
-  expire_orders(client_, now_ + days(8));
-  const auto [hash, tombstone] = *read_tombstones(client_).begin();
+  expire_orders(client_, router_, now_ + days(8));
+  const auto [hash, tombstone] = *read_tombstones(router_).begin();
 
   // An access node gives its orders back to a new store, before the restore or after.
   for (const bool node_is_first : {true, false}) {
@@ -235,11 +236,11 @@ TEST_F(Keeping, TheNumberOfOneWhoWasForgottenGoesAfterAWeek) {
   subscribers_.unblock(kAnn);
   std::this_thread::sleep_for(2ms);
   for (const SubscriberId subscriber : {kAnn, kBob}) subscribers_.forget(subscriber);
-  expire_orders(client_, now_ + days(6));
+  expire_orders(client_, router_, now_ + days(6));
   EXPECT_EQ(count(keys::kForgotten) + count(keys::kStopList), 4);
-  expire_orders(client_, now_ + days(8));
+  expire_orders(client_, router_, now_ + days(8));
   EXPECT_EQ(count(keys::kForgotten), 0);
-  EXPECT_EQ(read_tombstones(client_).size(), 2);
+  EXPECT_EQ(read_tombstones(router_).size(), 2);
   EXPECT_EQ(count(keys::kStopList), 3);
   EXPECT_FALSE(client_.read(keys::under(keys::kOrders, kAnn)));
   EXPECT_TRUE(subscribers_.read(kBob).blocked_since);

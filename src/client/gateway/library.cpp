@@ -90,7 +90,7 @@ std::vector<std::optional<Protection>> Library::earlier_protections(TitleId id) 
 
 void Library::replace(const store::StopList& stop_list) {
   const std::scoped_lock lock(mutex_);
-  is_current_ = !stop_list.stale;
+  stale_ = stop_list.stale ? ~store::Slices() : stop_list.stale_slices;
   blocked_.clear();
   for (const auto& [subscriber, orders] : stop_list.orders) {
     if (orders.blocked_since) blocked_.push_back(subscriber);
@@ -104,7 +104,9 @@ bool Library::blocks(SubscriberId subscriber) const {
 
 std::optional<std::string> Library::why_not(const auth::Claim& claim, const Title& title,
                                             std::optional<auth::WallTime> now) const {
-  if (!is_current_) return std::nullopt;
+  if (const std::scoped_lock lock(mutex_); stale_[store::slice_of(claim.subscriber)]) {
+    return std::nullopt;
+  }
   auto refusal = access::check_rights(claim, title, blocks(claim.subscriber));
   if (!refusal && now) refusal = access::check_window(title, *now);
   return refusal ? std::optional(refusal->text) : std::nullopt;

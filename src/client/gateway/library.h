@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -69,7 +68,7 @@ class Library {
 
   std::shared_ptr<const Entries> snapshot() const;
 
-  std::atomic<bool> is_current_ = false;
+  store::Slices stale_ = ~store::Slices();
   mutable std::mutex mutex_;
   std::shared_ptr<const Entries> entries_;
   std::vector<SubscriberId> blocked_;  // in order

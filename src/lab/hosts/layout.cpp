@@ -92,8 +92,9 @@ cluster::Cluster lay_out(const Scenario& scenario, const Machines& machines,
       const std::uint32_t ip = ips[id % ips.size()];
       std::uint16_t& port = next_ports.try_emplace(ip, kFirstPort).first->second;
       cluster.nodes.push_back({name, {ip, port}, root / "disks" / name.file_name()});
-      if (role == cluster::Role::kStore)
+      if (role == cluster::Role::kStore) {
         cluster.nodes.back().group = id / ClusterSpec::kStoreMembers;
+      }
       if (role == cluster::Role::kAccess && spec.hub_size > 0) {
         cluster.nodes.back().hub = std::to_string(spec.hub_of(static_cast<int>(id)));
       }

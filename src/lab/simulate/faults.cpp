@@ -88,6 +88,7 @@ int Faults::pick_target(const FaultSpec& fault) {
   if (fault.index) return *fault.index;
   if (fault.role == Role::kStore) {
     std::vector<int> leaders;
+    leaders.reserve(quorums_.size());
     for (const Quorum& quorum : quorums_) leaders.push_back(quorum.leader());
     return machine_with_most(leaders);
   }

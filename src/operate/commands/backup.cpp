@@ -56,6 +56,8 @@ void print_outcome(const upkeep::Restoration& done, bool json) {
         done.without_attachments},
        {"without_keys", "On servers, but their keys are lost; ingest these again",
         done.without_keys},
+       {"groups_kept", "Not empty, so left as they were, with nothing from the file",
+        done.restored.kept},
        {"unheard", "Not asked what they remember; once they run, use `kvod restore --from-nodes`",
         done.restored.unheard}});
 }

@@ -205,7 +205,7 @@ class AccessService final : public Service {
 
   Troubles troubles(Time now) const override {
     const access::Status& status = status_at(now);
-    return joined({status.troubles,
+    return joined({status.troubles, store_.troubles(),
                    darkness_of(status.boxes.without_picture, status.sessions,
                                "that the core and the plant pass full-size datagrams"),
                    deafness_of(status)});

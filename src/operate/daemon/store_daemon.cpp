@@ -4,6 +4,7 @@
 #include "base/io/loop.h"
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/daemon.h"
+#include "service/store/backup/whole_groups.h"
 #include "service/store/catalog/silence_watch.h"
 #include "service/store/member/member.h"
 #include "service/store/subscribers/expiry.h"
@@ -32,6 +33,11 @@ void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
       [&](const std::stop_token& ended) { store::run_forgetting(config, ended); });
   std::optional<store::SilenceWatch> silences;
   if (node.group == 0) silences.emplace(config);
+  std::jthread marking;
+  if (node.group != 0) {
+    marking = std::jthread(
+        [&](const std::stop_token& ended) { store::keep_marking_whole(config, ended); });
+  }
   loop.run();
   outcome.get();
 }

@@ -1,5 +1,7 @@
 #include "operate/upkeep/survey.h"
 
+#include <fmt/format.h>
+
 #include <future>
 #include <map>
 #include <set>
@@ -8,8 +10,10 @@
 #include "base/core/timecode.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/quality.h"
+#include "service/store/backup/whole_groups.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/etcd/health.h"
+#include "service/store/etcd/router.h"
 
 namespace kvod::upkeep {
 namespace {
@@ -150,6 +154,31 @@ Json gather_sessions(const cluster::Cluster& cluster, const std::string& path,
   return {{"sessions", one_for_each_box(std::move(sessions))}, {"unanswered", unanswered}};
 }
 
+// Throws Error if some subscribers have no group.
+Json shares_of_groups(const store::StoreConfig& config) {
+  std::vector<std::size_t> shares(config.count_groups());
+  store::Router(config, store::kTimeToAnswer)
+      .in_every_slice([&](store::Client& client, const store::Slices& slices) {
+        shares.resize(config.count_groups());
+        shares[client.deed()->group] += slices.count();
+      });
+  Json groups = Json::array();
+  for (const std::size_t slices : shares) {
+    groups.push_back({{"group", groups.size()}, {"slices", slices}});
+  }
+  return groups;
+}
+
+std::string shares_text(const Json& groups) {
+  std::vector<int> shares;
+  for (const Json& group : groups) shares.push_back(group["slices"]);
+  const auto [least, most] = std::minmax_element(shares.begin() + 1, shares.end());
+  const bool is_even = shares[0] == 0 && *most - *least <= 1;
+  return fmt::format("the store's groups serve {} slices of the subscribers{}\n",
+                     fmt::join(shares, ", "),
+                     is_even ? "" : ": `kvod store rebalance` evens that out");
+}
+
 // Recorders take some seconds to miss one that has stopped, and it is not asked if it has left the
 // cluster file.
 void require_listed_recorders(const cluster::Cluster& cluster, const Json& nodes) {
@@ -238,8 +267,9 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
   }
   std::erase_if(asked, [](const Node& node) { return node.name.role == Role::kRelay; });
   std::vector<Json> nodes = ask_all(asked, [&](const Node& node) -> Json {
-    if (node.name.role == Role::kStore)
+    if (node.name.role == Role::kStore) {
       return judged(status_of(cluster, groups[node.group].members, node));
+    }
     if (node.name.role != Role::kGateway) {
       return judged(of_this_release(admin.get(node, "/status", {{"screens", "1"}})));
     }
@@ -272,7 +302,13 @@ Json survey_with_titles(const cluster::Cluster& cluster) {
   if (!found["healthy"]) return found;
   try {
     require_listed_recorders(cluster, found["nodes"]);
-    const Directory directory = store::Catalog(cluster::store_config(cluster)).read();
+    const store::StoreConfig config = cluster::store_config(cluster);
+    if (config.count_groups() > 1) {
+      store::Client first(config, store::kTimeToAnswer);
+      store::require_whole_groups(config, first);
+      found["store_groups"] = shares_of_groups(config);
+    }
+    const Directory directory = store::Catalog(config).read();
     for (const Title& title : directory.on_offer()) {
       // A recording is listed before its servers report it.
       if (title.timeline.extent.live_since || !directory.lacks_an_asset_of(title)) continue;
@@ -299,6 +335,7 @@ std::string survey_text(const Json& survey) {
     text += sentences;
   }
   if (survey.contains("trouble")) text += survey["trouble"].get<std::string>() + '\n';
+  if (survey.contains("store_groups")) text += shares_text(survey["store_groups"]);
   text += quality_text(survey);
   return text + fmt::format("{} viewers on {:.1f} server streams and {:.1f} plant streams\n",
                             survey["viewers"].dump(), survey["server_streams"].get<double>(),

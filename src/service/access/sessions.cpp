@@ -173,8 +173,9 @@ void Sessions::follow_store(Time now) {
   const Duration between =
       std::clamp(kNewsSpreadOver / (std::ssize(table_) + 1), kLeastBetweenNews, kMostBetweenNews);
   for (Session& session : table_.all()) {
-    if (changed[store::slice_of(session.caller.claim.subscriber)])
+    if (changed[store::slice_of(session.caller.claim.subscriber)]) {
       report_soon(turn += between, session);
+    }
   }
 }
 

@@ -21,6 +21,7 @@ struct StopList {
   std::uint32_t stores_found = 0;                // a new one knows of no session
   // The same as `stale`, for the subscribers of some groups. `stale_since` is then the earliest.
   Slices stale_slices;
+  Date store_made{};  // when the newest of its groups was first found
 
   bool is_stale_for(SubscriberId subscriber) const {
     return stale || stale_slices[slice_of(subscriber)];

@@ -10,7 +10,9 @@
 #include "service/store/backup/batches.h"
 #include "service/store/backup/offers.h"
 #include "service/store/backup/stored_catalog.h"
-#include "service/store/etcd/client.h"
+#include "service/store/backup/whole_groups.h"
+#include "service/store/etcd/announced_groups.h"
+#include "service/store/etcd/router.h"
 #include "service/store/etcd/store_name.h"
 #include "service/store/format/keys.h"
 #include "service/store/sessions/pack.h"
@@ -97,20 +99,30 @@ Tally tally_of(const fs::path& file, std::map<SubscriberId, Date> forgotten = {}
   return tally;
 }
 
-// A large store takes longer to read than old values are kept. Then `revision` moves on to the
-// present, which is sound because no record depends on another.
-std::vector<Entry> read_as_of(Client& client, const Json& range, std::int64_t& revision) {
-  for (;; revision = 0) {
-    try {
-      std::vector<Entry> entries;
-      revision =
-          client.scan_range(range, revision, [&](Entry one) { entries.push_back(std::move(one)); });
-      return entries;
-    } catch (const Compacted&) {
-      if (revision == 0) throw;
+// Reads each group at one revision. A large store takes longer to read than old values are kept,
+// and a slice may come to a group after that revision. Then it moves on to the present, which is
+// sound because no record depends on another.
+class Instants {
+ public:
+  std::vector<Entry> read(Client& client, const Json& range) {
+    const Deed deed = client.deed().value_or(Deed{});
+    auto& [stored_deed, revision] = by_group_[deed.group];
+    if (client.deed() && std::exchange(stored_deed, deed.stored) != deed.stored) revision = 0;
+    for (;; revision = 0) {
+      try {
+        std::vector<Entry> entries;
+        revision = client.scan_range(range, revision,
+                                     [&](Entry one) { entries.push_back(std::move(one)); });
+        return entries;
+      } catch (const Compacted&) {
+        if (revision == 0) throw;
+      }
     }
   }
-}
+
+ private:
+  std::map<std::uint32_t, std::pair<std::string, std::int64_t>> by_group_;
+};
 
 // A late copy of a request must not undo what a viewer has saved since.
 Json put_if_absent(const std::string& key, const std::string& value) {
@@ -177,13 +189,13 @@ std::string note_of_backup(const std::string& digest) {
 }
 
 // Those of subscribers who have since been forgotten do not count, as no restore would keep them.
-bool has_places_after(Date date, const fs::path& file, Client& client) {
+bool has_places_after(Date date, const fs::path& file, Router& store) {
   std::map<SubscriberId, Date> forgotten;
-  client.scan(keys::kOrders, 0, [&](const Entry& entry) {
+  for (const Entry& entry : store.read_all(keys_under(keys::kOrders))) {
     if (const std::optional<Date> until = decode_orders(entry.value).forgotten) {
       forgotten[SubscriberId{keys::id_in(entry.key)}] = *until;
     }
-  });
+  }
   return tally_of(file, std::move(forgotten)).latest() > date;
 }
 
@@ -194,7 +206,7 @@ bool has_restored_up_to(Date date, Client& client) {
 
 // With every node off, nothing else shows that the store has lost its data. A damaged file has no
 // claim to stay.
-void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
+void refuse_to_replace_a_newer(const fs::path& file, Client& client, Router& store) {
   const CatalogState stored = read_catalog(client);
   Entries saved;
   Entries origin;
@@ -218,6 +230,12 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
         "{} has {} titles that the store lacks or has out of date: restore it, or name a new file",
         file.string(), lost);
   }
+  const auto made = origin.find(std::string(keys::kBackedUp));
+  if (has_more_than_titles && made != origin.end() &&
+      may_hold_lost_places(client, decode_date(made->second))) {
+    throw Error("{} may have places that a group of the store has lost since: name a new file",
+                file.string());
+  }
   const bool is_of_this_store = origin[std::string(keys::kStoreName)] == name_of_store(client) ||
                                 client.read(note_of_backup(digest));
   if (!has_more_than_titles || is_of_this_store) return;
@@ -228,13 +246,12 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
         file.string());
   }
   const std::optional<Entry> restored = client.read(keys::kRestored);
-  if (restored && has_places_after(decode_date(restored->value), file, client)) {
+  if (restored && has_places_after(decode_date(restored->value), file, store)) {
     throw Error(
         "{} has later places than the backup that was restored: name a new file or, if they are "
         "wanted, empty the store and restore it",
         file.string());
   }
-  const auto made = origin.find(std::string(keys::kBackedUp));
   if (made != origin.end() && !has_restored_up_to(decode_date(made->second), client)) {
     throw Error(
         "{} has places, records or orders of another store, which were never restored into this "
@@ -243,46 +260,196 @@ void refuse_to_replace_a_newer(const fs::path& file, Client& client) {
   }
 }
 
-// Marks an empty store as taking this backup, unless it is so marked already.
-void claim(Client& client, const std::string& digest) {
-  const std::vector<Json> empty{
-      last_changed(one_key(keys::kRestoring), 0), last_changed(keys_under(keys::kFilms), 0),
-      last_changed(keys_under(keys::kOldTitles), 0), last_changed(keys_under(keys::kViewings), 0)};
-  client.commit({when(empty, {put(keys::kRestoring, digest)})});
-  const std::optional<Entry> mark = client.read(keys::kRestoring);
-  if (!mark) throw Error("the store is not empty; a backup is restored only into an empty one");
-  if (mark->value != digest) throw Error("the store holds part of another backup; finish that one");
+constexpr std::string_view kNotEmpty =
+    "the store is not empty; a backup is restored only into an empty one";
+
+std::vector<Json> is_empty() {
+  return {last_changed(one_key(keys::kRestoring), 0), last_changed(keys_under(keys::kFilms), 0),
+          last_changed(keys_under(keys::kOldTitles), 0),
+          last_changed(keys_under(keys::kViewings), 0), last_changed(one_key(keys::kWhole), 0)};
+}
+
+// Whether the group is empty, or holds part of this backup.
+bool can_take(Client& client, const std::string& digest) {
+  if (const std::optional<Entry> mark = client.read(keys::kRestoring)) {
+    if (mark->value != digest) {
+      throw Error("the store holds part of another backup; finish that one");
+    }
+    return true;
+  }
+  return held(client.commit({when(is_empty(), {})}).results.at(0));
+}
+
+// A group that is being filled from a backup.
+struct Filling {
+  // Marks the group as taking this backup, unless it is so marked already.
+  Filling(Client claimed, const std::string& digest) : client(std::move(claimed)) {
+    client.commit({when(is_empty(), {put(keys::kRestoring, digest)})});
+    if (!client.read(keys::kRestoring) || !can_take(client, digest)) throw Error("{}", kNotEmpty);
+    run.emplace(client, std::vector<Json>{has_value(keys::kRestoring, digest)});
+  }
+
+  // The marks of the runs that were interrupted go too.
+  void finish(std::vector<Json> last_writes = {}) {
+    last_writes.insert(last_writes.end(),
+                       {erase(one_key(keys::kRestoring)), erase(keys_under(keys::kRestorers))});
+    run->finish(std::move(last_writes));
+  }
+
+  Client client;
+  std::optional<Run> run;
+};
+
+// The groups that a restore fills. Each is written under its deed, so a move of subscribers stops
+// the restore, which can be run again.
+class Destination {
+ public:
+  Destination(const StoreConfig& config, Router& store, const std::string& digest) {
+    std::map<std::uint32_t, Client> clients;
+    clients.try_emplace(0, config, kPatience);
+    store.in_every_slice([&](Client& routed, const Slices& slices) {
+      const std::uint32_t group = routed.deed()->group;
+      clients.try_emplace(group, config.of_group(group), kPatience)
+          .first->second.hold(routed.deed());
+      for (int slice = 0; slice < kSlices; ++slice) {
+        if (slices[slice]) owners_[slice] = group;
+      }
+    });
+    // All are judged before any is marked, so that a refusal leaves nothing behind.
+    for (auto next = clients.begin(); next != clients.end();) {
+      auto& [group, client] = *next;
+      if (can_take(client, digest)) {
+        ++next;
+        continue;
+      }
+      if (group != 0 && !client.read(keys::kWhole)) throw Error("{}", kNotEmpty);
+      kept.push_back(fmt::format("group {}", group));
+      next = clients.erase(next);
+    }
+    if (clients.empty()) throw Error("{}", kNotEmpty);
+    for (auto& [group, client] : clients) groups.try_emplace(group, std::move(client), digest);
+  }
+
+  // Null if the key belongs to a group that is left as it is.
+  Filling* group_for(std::string_view key) {
+    const std::optional<int> slice = slice_of_key(key);
+    const auto group = groups.find(slice ? owners_[*slice] : 0);
+    return group == groups.end() ? nullptr : &group->second;
+  }
+
+  std::map<std::uint32_t, Filling> groups;
+  std::vector<std::string> kept;
+
+ private:
+  std::array<std::uint32_t, kSlices> owners_{};
+};
+
+// The catalog comes after the places, so that nobody can open a film before their place in it is
+// back. The orders to record come after that, since recorders act on them at once, by the catalog.
+Restored restore_once(const StoreConfig& config, const fs::path& file,
+                      const std::vector<std::string>& nodes,
+                      const std::function<void(const CatalogChanges&)>& last_step,
+                      const std::function<std::string(const std::string&)>& amend_order) {
+  const Tally tally = tally_of(file);
+  const std::string digest = read_archive(file, [](const auto&, const auto&) {});
+  Router store(config, kPatience);
+  Destination destination(config, store, digest);
+
+  Entries catalog;
+  Entries captures;
+  Date backed_up;
+  read_archive(file, [&](const std::string& key, const std::string& value) {
+    if (key == keys::kBackedUp) backed_up = decode_date(value);
+    Filling* const group = destination.group_for(key);
+    if (group == nullptr || key == keys::kStoreName) return;  // nodes tell a new store by its own
+    Batches& writes = group->run->writes();
+    if (key.starts_with(keys::kOrders)) {
+      merge_orders(group->client, SubscriberId{keys::id_in(key)}, decode_orders(value));
+    } else if (keys::is_pack(key)) {
+      writes.add(put_if_absent(key, value), [group, pack = Entry{key, value}](const Json& result) {
+        if (!held(result)) merge_pack(group->client, pack, group->run->writes());
+      });
+    } else if (key.starts_with(keys::kCaptures)) {
+      captures.emplace(key, value);
+    } else if (!is_of_the_catalog(key)) {
+      writes.add(put_if_absent(key, value));
+    } else {
+      catalog.emplace(key, value);
+    }
+  });
+  for (auto& [number, group] : destination.groups) {
+    group.run->writes().flush();
+    carry_out_forgetting(group.client, config.keep, Marks::kAll);
+  }
+  erase_the_buried(store, config.keep);
+  Client first(config, kPatience);
+  for (auto& [number, group] : destination.groups) {
+    if (number == 0) continue;
+    group.run->writes().commit({get(one_key(keys::kRestoring))});  // it has not been emptied since
+    accept_as_whole(first, group.client, number, backed_up);
+    group.finish();
+  }
+
+  Restored restored;
+  if (Filling* const group = destination.group_for(keys::kDirectory)) {
+    group->client.hold(std::nullopt);  // the rest is no subscriber's
+    Batches& writes = group->run->writes();
+    restored =
+        restore_catalog(group->client, CatalogState::of_copy(std::move(catalog)), nodes, writes);
+    for (const auto& [key, order] : captures) writes.add(put_if_absent(key, amend_order(order)));
+    writes.flush();
+    if (last_step) last_step(restored.changes);
+    group->finish(
+        {erase(keys_under(keys::kRebuilt)), put(keys::kRestored, encode(tally.latest()))});
+  }
+  restored.contents = tally.contents();
+  restored.kept = std::move(destination.kept);
+  return restored;
 }
 
 }  // namespace
 
 BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   Client client(config, kPatience);
+  Router store(config, kPatience);
   ArchiveWriter archive(file);
   const std::string name = name_of_store(client);
   require_whole_catalog(client);
-  refuse_to_replace_a_newer(file, client);
-  const Client::Committed start = client.commit({get(one_key(keys::kRestoring))});
+  require_whole_groups(config, client);
+  refuse_to_replace_a_newer(file, client, store);
   archive.add(keys::kStoreName, name);
   archive.add(keys::kBackedUp, encode(date_now()));
 
   Tally tally;
-  std::int64_t revision = start.revision;
-  const auto add_all = [&](const Json& range) {
-    for (const Entry& entry : read_as_of(client, range, revision)) {
+  Instants instants;
+  const auto reader_of = [&](Json range) {
+    return [&instants, range = std::move(range)](Client& group) {
+      return instants.read(group, range);
+    };
+  };
+  const auto add = [&](const std::vector<Entry>& entries) {
+    for (const Entry& entry : entries) {
       tally.add(entry.key, entry.value);
       archive.add(entry.key, entry.value);
     }
   };
-  for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::slice(slice)));
-  for (const Json& range : find_record_ranges(client, config.keep)) add_all(range);
-  for (const std::string_view prefix : {keys::kOrders, keys::kOldTitles, keys::kFilms,
-                                        keys::kPurged, keys::kZone, keys::kCaptures}) {
-    add_all(keys_under(prefix));
+  for (int slice = 0; slice < kSlices; ++slice) {
+    add(store.in_slice(slice, reader_of(keys_under(keys::slice(slice)))));
   }
-  for (int slice = 0; slice < keys::kSlices; ++slice) add_all(keys_under(keys::attached_in(slice)));
+  for (const Json& range : find_record_ranges(store, config.keep)) {
+    add(store.gather(reader_of(range)));
+  }
+  add(store.gather(reader_of(keys_under(keys::kOrders))));
+  for (const std::string_view prefix :
+       {keys::kOldTitles, keys::kFilms, keys::kPurged, keys::kZone, keys::kCaptures}) {
+    add(instants.read(client, keys_under(prefix)));
+  }
+  for (int slice = 0; slice < kSlices; ++slice) {
+    add(instants.read(client, keys_under(keys::attached_in(slice))));
+  }
   // Again, since the store may have been lost meanwhile.
   require_whole_catalog(client);
+  require_whole_groups(config, client);
   if (name_of_store(client) != name) throw Error("the store was made anew during the backup");
   archive.finish();
   return tally.contents();
@@ -290,55 +457,31 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
 
 BackupContents verify_backup(const fs::path& file) { return tally_of(file).contents(); }
 
-// The catalog comes after the places, so that nobody can open a film before their place in it is
-// back. The orders to record come after that, since recorders act on them at once, by the catalog.
+// Groups that have just been emptied may still be dealing the subscribers among themselves.
 Restored restore(const StoreConfig& config, const fs::path& file,
                  const std::vector<std::string>& nodes,
                  const std::function<void(const CatalogChanges&)>& last_step,
                  const std::function<std::string(const std::string&)>& amend_order) {
-  const Tally tally = tally_of(file);
-  Client client(config, kPatience);
-  const std::string digest = read_archive(file, [](const auto&, const auto&) {});
-  claim(client, digest);
-  Run run(client, {has_value(keys::kRestoring, digest)});
-
-  Batches& rest = run.writes();
-  Entries catalog;
-  Entries captures;
-  read_archive(file, [&](const std::string& key, const std::string& value) {
-    if (key == keys::kStoreName) return;  // nodes tell a new store by its own
-    if (key.starts_with(keys::kOrders)) {
-      merge_orders(client, SubscriberId{keys::id_in(key)}, decode_orders(value));
-    } else if (keys::is_pack(key)) {
-      rest.add(put_if_absent(key, value), [&, pack = Entry{key, value}](const Json& result) {
-        if (!held(result)) merge_pack(client, pack, rest);
-      });
-    } else if (key.starts_with(keys::kCaptures)) {
-      captures.emplace(key, value);
-    } else if (!is_of_the_catalog(key)) {
-      rest.add(put_if_absent(key, value));
-    } else {
-      catalog.emplace(key, value);
+  constexpr int kMostTries = 5;
+  for (int tries = 1;; ++tries) {
+    try {
+      return restore_once(config, file, nodes, last_step, amend_order);
+    } catch (const Moved&) {
+      if (tries == kMostTries) throw;
+      rest({}, std::chrono::seconds(1));
     }
-  });
-  rest.flush();
-  carry_out_forgetting(client, config.keep, Marks::kAll);
-  Restored restored =
-      restore_catalog(client, CatalogState::of_copy(std::move(catalog)), nodes, rest);
-  for (const auto& [key, order] : captures) rest.add(put_if_absent(key, amend_order(order)));
-  rest.flush();
-  restored.contents = tally.contents();
-  if (last_step) last_step(restored.changes);
-  // The marks of the runs that were interrupted go too.
-  run.finish({erase(one_key(keys::kRestoring)), erase(keys_under(keys::kRebuilt)),
-              erase(keys_under(keys::kRestorers)), put(keys::kRestored, encode(tally.latest()))});
-  return restored;
+  }
 }
 
 Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::string>& nodes) {
   Client client(config, kPatience);
-  if (client.read(keys::kRestoring)) {
-    throw Error("the store holds part of a backup; finish that first");
+  constexpr std::string_view kHalfRestored = "the store holds part of a backup; finish that first";
+  if (client.read(keys::kRestoring)) throw Error("{}", kHalfRestored);
+  learn_groups(config, client);
+  for (std::uint32_t number = 1; number < config.count_groups(); ++number) {
+    Client group(config.of_group(number), kPatience);
+    if (group.read(keys::kRestoring)) throw Error("{}", kHalfRestored);
+    if (was_made_anew(client, group, number)) accept_as_whole(client, group, number, {});
   }
   Run run(client);
   // First, so that what others change meanwhile is not listed as the restore's doing.

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <optional>
+#include <deque>
+#include <thread>
 
 #include "service/store/catalog/enrolment.h"
 
@@ -17,9 +18,12 @@ class CrowdVisit {
   SubscriberId first_subscriber() const;
 
  private:
+  void enter_new_groups();
+
   StoreConfig config_;
   int number_ = 0;
-  std::optional<Enrolment> presence_;
+  std::deque<Enrolment> presence_;  // in each group
+  std::jthread lookout_;            // for groups that are added while the crowd plays
 };
 
 }  // namespace kvod::store

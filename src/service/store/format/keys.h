@@ -42,7 +42,12 @@ inline constexpr std::string_view kForgotten = "forgotten/";
 // A tombstone has come back to the store, which may hold what it stands for.
 inline constexpr std::string_view kTombstoneCame = "tombstone-came";
 inline constexpr std::string_view kStoreName = "found";  // differs in a store that is made anew
-inline constexpr std::string_view kClocks = "clock/";    // of the members
+// These four are explained in backup/whole_groups.h.
+inline constexpr std::string_view kWhole = "whole";
+inline constexpr std::string_view kGroupNames = "group-name/";
+inline constexpr std::string_view kLostFrom = "lost-from";
+inline constexpr std::string_view kLostUntil = "lost-until";
+inline constexpr std::string_view kClocks = "clock/";  // of the members
 inline constexpr std::string_view kOffers = "offer/";  // titles that nodes know and the store lacks
 inline constexpr std::string_view kHeard = "heard/";   // nodes that have made their offers
 inline constexpr std::string_view kUnheard =

@@ -123,6 +123,10 @@ void Monitor::look_after_compaction(Connection& etcd) {
   if (const std::optional<std::int64_t> due = compactions_.due(Clock::now()); due && leads) {
     etcd.post("/v3/kv/compaction", Json{{"revision", *due}}.dump(), kRest);
   }
+  if (const auto successor = leads ? find_successor(config_, self_, hand_over_) : std::nullopt) {
+    etcd.post("/v3/maintenance/transfer-leadership",
+              Json{{"targetID", std::to_string(*successor)}}.dump(), kRest);
+  }
 }
 
 }  // namespace kvod::store

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "service/store/etcd/compactions.h"
+#include "service/store/member/leadership.h"
 #include "service/store/member/roll_call.h"
 
 namespace kvod::store {
@@ -38,6 +39,7 @@ class Monitor {
   Time earliest_audit_;          // however much it is doubted
   Duration between_audits_ = std::chrono::seconds(5);
   Compactions compactions_;
+  HandOver hand_over_;
   std::atomic<bool> found_damage_;
   std::atomic<std::uint64_t> last_commit_ = 0;
   std::jthread thread_;  // last, so that it ends before the rest is destroyed

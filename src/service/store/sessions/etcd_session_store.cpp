@@ -1,31 +1,16 @@
 #include "service/store/sessions/etcd_session_store.h"
 
-#include <spdlog/spdlog.h>
-
-#include <condition_variable>
-#include <mutex>
-#include <thread>
-
 #include "base/core/crowd_subscribers.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
-#include "service/store/sessions/backlog.h"
+#include "service/store/sessions/dispatcher.h"
 #include "service/store/sessions/households.h"
 
 namespace kvod::store {
 namespace {
 
-using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 using Lane = Backlog::Lane;
-
-// etcd's cost is mostly for each round of Raft, so a node waits between batches, and longer if it
-// has many keys. All nodes send on the same ticks of the store's clock, so that they share rounds.
-constexpr Duration kBatchEvery = 50ms;
-constexpr Duration kBusyBatchEvery = 100ms;
-constexpr std::size_t kKeysWhenBusy = 20;
-constexpr Duration kSlowBatch = 150ms;
-constexpr Duration kPatience = 3s;
 
 std::vector<Entry> overwrite(const std::string& key, const std::string& /*before*/,
                              const std::string& after) {
@@ -69,104 +54,26 @@ BatchWriter::Bar if_forgotten(SubscriberId subscriber, Date began, BatchWriter::
 
 }  // namespace
 
-class EtcdSessionStore::Batcher {
- public:
-  Batcher(const StoreConfig& config, const AgreedClock& clock, Post post)
-      : clock_(clock),
-        post_(std::move(post)),
-        thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
-
-  void submit(std::string key, BatchWriter::Kind kind, std::string anchor,
-              BatchWriter::Request request, Lane lane = Lane::kOthers) {
-    const std::scoped_lock lock(mutex_);
-    if (backlog_.empty()) arrived_.notify_one();
-    backlog_.add(lane, {std::move(key), kind, std::move(anchor), std::move(request), Clock::now()});
-  }
-
-  Counters counters() {
-    const std::scoped_lock lock(mutex_);
-    Counters counters = counters_;
-    counters.dropped += backlog_.dropped();
-    return counters;
-  }
-
- private:
-  void run(const StoreConfig& config, const std::stop_token& stop) {
-    Client client(config, kPatience, stop);
-    BatchWriter writer(client);
-    BatchWriter::Batch batch;
-    bool failing = false;
-    auto store = Backlog::Store::kPrompt;
-    while (fill(batch, store, stop)) {
-      const Time began = Clock::now();
-      const Time next = next_tick(batch.size() < kKeysWhenBusy ? kBatchEvery : kBusyBatchEvery);
-      const bool full = batch.size() == Backlog::kBatchKeys;
-      try {
-        deliver(writer.commit(batch));
-        // Most stale guesses are of a viewer who is just starting, and is waiting for this.
-        // Once the next batch is due, they go with that.
-        if (!batch.empty() && Clock::now() < next) deliver(writer.commit(batch));
-        if (std::exchange(failing, false)) spdlog::info("store: saving again");
-      } catch (const std::exception& error) {
-        if (stop.stop_requested()) return;
-        if (!std::exchange(failing, true)) spdlog::warn("store: not saving: {}", error.what());
-        abandon(batch);
-      }
-      store = Clock::now() - began > kSlowBatch ? Backlog::Store::kSlow : Backlog::Store::kPrompt;
-      if (!full) rest(stop, next - Clock::now());
-    }
-  }
-
-  Time next_tick(Duration period) const {
-    const Time now = Clock::now();
-    const Duration date = clock_.date(now).value_or(Date{}).time_since_epoch();
-    return now + period - date % period;
-  }
-
-  // Waits until there is work, and returns false when it is time to stop.
-  bool fill(BatchWriter::Batch& batch, Backlog::Store store, const std::stop_token& stop) {
-    std::unique_lock lock(mutex_);
-    arrived_.wait(lock, stop, [&] { return !batch.empty() || !backlog_.empty(); });
-    backlog_.fill(Clock::now(), store, batch);
-    ++counters_.batches;
-    return !stop.stop_requested();
-  }
-
-  void deliver(std::vector<BatchWriter::Answer> answers) {
-    if (answers.empty()) return;
-    post_([alive = std::weak_ptr(alive_), answers = std::move(answers)](Time now) {
-      for (const BatchWriter::Answer& answer : answers) {
-        if (!alive.expired()) answer(now);
-      }
-    });
-  }
-
-  void abandon(BatchWriter::Batch& batch) {
-    const std::scoped_lock lock(mutex_);
-    ++counters_.failed_batches;
-    for (const auto& [key, requests] : batch) counters_.dropped += requests.queue.size();
-    batch.clear();
-  }
-
-  const AgreedClock& clock_;
-  Post post_;
-  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
-  std::mutex mutex_;
-  std::condition_variable_any arrived_;
-  Backlog backlog_;
-  Counters counters_;
-  std::jthread thread_;  // last, so that it ends before the rest is destroyed
-};
-
 EtcdSessionStore::EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of,
                                    StopListFollower::Memory memory)
-    : anchor_of_(std::move(anchor_of)),
-      stop_list_(config, post, std::move(memory)),
-      lister_(config, post),
+    : config_(config),
+      post_(std::move(post)),
+      anchor_of_(std::move(anchor_of)),
       clock_(config),
-      batcher_(std::make_unique<Batcher>(config, clock_, std::move(post))) {}
+      dispatcher_(std::make_unique<Dispatcher>(config, clock_, post_)),
+      stop_list_(config, post_, std::move(memory), {},
+                 [this](const Deed& deed) { dispatcher_->hear(deed); }) {}
 
 EtcdSessionStore::~EtcdSessionStore() = default;
+
+void EtcdSessionStore::list(SubscriberId subscriber, Lister::Done done) {
+  const std::optional<std::uint32_t> group = dispatcher_->map().group_of(slice_of(subscriber));
+  if (!group) return;
+  listers_
+      .try_emplace(*group, config_.of_group(*group), *dispatcher_, post_,
+                   std::bind_front(&EtcdSessionStore::list, this))
+      .first->second.list(subscriber, std::move(done));
+}
 
 void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
                               std::function<void(Time, const Recalled&)> done) {
@@ -179,8 +86,12 @@ void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
     if (forgotten) record.forget(*forgotten);
     return [done, recalled = record.recall(screen)](Time now) { done(now, recalled); };
   };
-  batcher_->submit(keys::of(viewing), kViewing, anchor_of(viewing), {edit(decode_viewing, recall)},
-                   Lane::kResumes);
+  dispatcher_->submit(slice_of(viewing.subscriber), Lane::kResumes,
+                      {keys::of(viewing),
+                       kViewing,
+                       anchor_of(viewing),
+                       {edit(decode_viewing, recall)},
+                       Clock::now()});
 }
 
 void EtcdSessionStore::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
@@ -191,10 +102,13 @@ void EtcdSessionStore::save(const Save& save, std::function<void(Time, SaveOutco
     return [answer, outcome = record.save(save, date)](Time now) { (*answer)(now, outcome); };
   };
   const auto barred = [answer](Time now) { (*answer)(now, SaveOutcome::kBarred); };
-  batcher_->submit(
-      keys::of(save.viewing), kViewing, anchor_of(save.viewing),
-      {edit(decode_viewing, apply), if_forgotten(save.viewing.subscriber, save.began, barred)},
-      save.is_relayed ? Lane::kRelayed : Lane::kOwed);
+  const SubscriberId subscriber = save.viewing.subscriber;
+  dispatcher_->submit(slice_of(subscriber), save.is_relayed ? Lane::kRelayed : Lane::kOwed,
+                      {keys::of(save.viewing),
+                       kViewing,
+                       anchor_of(save.viewing),
+                       {edit(decode_viewing, apply), if_forgotten(subscriber, save.began, barred)},
+                       Clock::now()});
 }
 
 void EtcdSessionStore::report(const SessionReport& report, std::function<void(Time)> done) {
@@ -216,12 +130,21 @@ void EtcdSessionStore::report(const SessionReport& report, std::function<void(Ti
   const BatchWriter::Bar bar = if_forgotten(subscriber, report.name.began, half_done);
   // A closing save is answered only once its last report is stored.
   const Lane lane = report.is_final() ? Lane::kOwed : Lane::kOthers;
-  batcher_->submit(keys::of(Bill::name_for(report)), kRecord, anchor,
-                   {edit(decode_bill, merge), bar}, lane);
-  batcher_->submit(keys::household(subscriber), kHousehold, anchor,
-                   {edit(decode_household, seat), bar}, lane);
+  const int slice = slice_of(subscriber);
+  dispatcher_->submit(slice, lane,
+                      {keys::of(Bill::name_for(report)),
+                       kRecord,
+                       anchor,
+                       {edit(decode_bill, merge), bar},
+                       Clock::now()});
+  dispatcher_->submit(slice, lane,
+                      {keys::household(subscriber),
+                       kHousehold,
+                       anchor,
+                       {edit(decode_household, seat), bar},
+                       Clock::now()});
 }
 
-EtcdSessionStore::Counters EtcdSessionStore::counters() const { return batcher_->counters(); }
+EtcdSessionStore::Counters EtcdSessionStore::counters() const { return dispatcher_->counters(); }
 
 }  // namespace kvod::store

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 
 #include "service/store/etcd/agreed_clock.h"
 #include "service/store/session_store.h"
+#include "service/store/sessions/batcher.h"
 #include "service/store/sessions/lister.h"
 #include "service/store/sessions/pending_saves.h"
 #include "service/store/sessions/stop_list_follower.h"
@@ -18,11 +20,7 @@ namespace kvod::store {
 // on; tasks that are still waiting there when it is destroyed do nothing.
 class EtcdSessionStore final : public SessionStore {
  public:
-  struct Counters {
-    std::uint64_t batches = 0;
-    std::uint64_t failed_batches = 0;
-    std::uint64_t dropped = 0;  // never answered: the queue was full, or they waited too long
-  };
+  using Counters = BatchCounters;
 
   // Names the key that must be in the store for a viewing to be created, or none. Until it is, the
   // viewing's requests go unanswered. It is called on the caller's thread.
@@ -36,25 +34,24 @@ class EtcdSessionStore final : public SessionStore {
   void recall(Viewing viewing, std::uint8_t screen,
               std::function<void(Time, const Recalled&)> done) override;
   void save(const Save& save, std::function<void(Time, SaveOutcome)> done) override;
-  void list(SubscriberId subscriber, Lister::Done done) override {
-    lister_.list(subscriber, std::move(done));
-  }
+  void list(SubscriberId subscriber, Lister::Done done) override;
   void report(const SessionReport& report, std::function<void(Time)> done) override;
   const StopList& stop_list() const override { return stop_list_.get(); }
 
   Counters counters() const;
+  Troubles troubles() const { return stop_list_.troubles(); }
 
  private:
-  class Batcher;
-
   std::string anchor_of(Viewing viewing) const { return anchor_of_ ? anchor_of_(viewing) : ""; }
 
+  StoreConfig config_;
+  Post post_;
   AnchorOf anchor_of_;
-  StopListFollower stop_list_;
-  Lister lister_;
   AgreedClock clock_;
   PendingSaves pending_saves_;
-  std::unique_ptr<Batcher> batcher_;
+  std::unique_ptr<Dispatcher> dispatcher_;
+  std::map<std::uint32_t, Lister> listers_;  // by group
+  StopListFollower stop_list_;
 };
 
 }  // namespace kvod::store

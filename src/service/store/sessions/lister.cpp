@@ -4,6 +4,7 @@
 
 #include "service/store/etcd/client.h"
 #include "service/store/format/keys.h"
+#include "service/store/sessions/dispatcher.h"
 #include "service/store/sessions/pack.h"
 
 namespace kvod::store {
@@ -27,8 +28,10 @@ std::vector<Position> positions_in(const Json& result) {
 
 }  // namespace
 
-Lister::Lister(const StoreConfig& config, Post post)
-    : post_(std::move(post)),
+Lister::Lister(const StoreConfig& config, Dispatcher& dispatcher, Post post, Ask ask_again)
+    : dispatcher_(dispatcher),
+      post_(std::move(post)),
+      ask_again_(std::move(ask_again)),
       thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
 void Lister::list(SubscriberId subscriber, Done done) {
@@ -37,13 +40,26 @@ void Lister::list(SubscriberId subscriber, Done done) {
   arrived_.notify_one();
 }
 
+void Lister::give_back(SubscriberId subscriber, Done done) {
+  post_([this, alive = std::weak_ptr(alive_), subscriber, done = std::move(done)](Time) {
+    if (!alive.expired()) ask_again_(subscriber, done);
+  });
+}
+
 void Lister::run(const StoreConfig& config, const std::stop_token& stop) {
   Client client(config, 2s, stop);
   do {
     std::unique_lock lock(mutex_);
     if (!arrived_.wait(lock, stop, [this] { return !waiting_.empty(); })) return;
-    const std::map<SubscriberId, Done> asked = std::exchange(waiting_, {});
+    std::map<SubscriberId, Done> asked = std::exchange(waiting_, {});
     lock.unlock();
+    const Deed deed = dispatcher_.map().deed_of(config.group);
+    std::erase_if(asked, [&](const auto& question) {
+      const bool has_left = !deed.serves(slice_of(question.first));
+      if (has_left) give_back(question.first, question.second);
+      return has_left;
+    });
+    client.hold(deed);
     std::vector<Json> reads;
     reads.reserve(asked.size());
     for (const auto& [subscriber, done] : asked) {
@@ -58,6 +74,9 @@ void Lister::run(const StoreConfig& config, const std::stop_token& stop) {
           if (!alive.expired()) done(now, positions);
         });
       }
+    } catch (const Moved& moved) {
+      dispatcher_.hear(moved.deed);
+      for (const auto& [subscriber, done] : asked) give_back(subscriber, done);
     } catch (const std::exception& error) {
       spdlog::debug("store: not listing positions: {}", error.what());
     }

@@ -19,8 +19,8 @@ Orders orders_in(const std::string& value) {
 }
 
 // All share one key, so that a restore hashes each number once.
-Orders::Tombstone blank_tombstone(Client& client) {
-  const auto others = read_tombstones(client);
+Orders::Tombstone blank_tombstone(Router& store) {
+  const auto others = read_tombstones(store);
   if (!others.empty()) return others.begin()->second;
   Orders::Tombstone first;
   ensure(sodium_init() >= 0, "libsodium starts");
@@ -71,28 +71,31 @@ SubscriberId hashed(SubscriberId subscriber, const Orders::Tombstone& tombstone)
   return SubscriberId{boost::endian::load_big_u64(hash.data())};
 }
 
-std::map<SubscriberId, Orders::Tombstone> read_tombstones(Client& client) {
+std::map<SubscriberId, Orders::Tombstone> read_tombstones(Router& store) {
   std::map<SubscriberId, Orders::Tombstone> tombstones;
-  client.scan(keys::kOrders, 0, [&](const Entry& entry) {
-    if (!is_intact(entry.value)) return;
+  for (const Entry& entry : store.read_all(keys_under(keys::kOrders))) {
+    if (!is_intact(entry.value)) continue;
     if (const auto tombstone = decode_orders(entry.value).tombstone) {
       tombstones[SubscriberId{keys::id_in(entry.key)}] = *tombstone;
     }
-  });
+  }
   return tombstones;
 }
 
 // The marks are not left to leases, which start afresh at each election.
-void expire_orders(Client& client, Date now) {
+void expire_orders(Client& client, Router& store, Date now) {
   std::optional<Orders::Tombstone> tombstone;
   for (const Entry& mark : client.read_all(keys_under(keys::kForgotten))) {
     const Date forgotten(Date::duration(keys::id_in(mark.key)));
-    if (now < forgotten + Orders::kForgottenFor) continue;
+    if (now < forgotten + Orders::kForgottenFor || !serves(client, mark.key)) continue;
     const SubscriberId subscriber = keys::subscriber_in(mark.key);
-    if (!tombstone) tombstone = blank_tombstone(client);
+    if (!tombstone) tombstone = blank_tombstone(store);
     tombstone->forgotten = forgotten;
-    change_orders(client, hashed(subscriber, *tombstone),
-                  [&](Orders& orders) { orders.merge({.tombstone = tombstone}); });
+    const SubscriberId hash = hashed(subscriber, *tombstone);
+    store.for_subscriber(hash, [&](Client& its_group) {
+      change_orders(its_group, hash,
+                    [&](Orders& orders) { orders.merge({.tombstone = tombstone}); });
+    });
     change_orders(client, subscriber, [now](Orders& orders) { orders.expire(now); });
     client.commit({erase(one_key(mark.key))});
   }

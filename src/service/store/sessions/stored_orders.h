@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "service/store/etcd/client.h"
+#include "service/store/etcd/router.h"
 #include "service/store/orders.h"
 
 namespace kvod::store {
@@ -20,9 +20,10 @@ Orders merge_orders(Client& client, SubscriberId subscriber, const Orders& known
 
 // The number under which a tombstone with that key lies.
 SubscriberId hashed(SubscriberId subscriber, const Orders::Tombstone& tombstone);
-std::map<SubscriberId, Orders::Tombstone> read_tombstones(Client& client);
+std::map<SubscriberId, Orders::Tombstone> read_tombstones(Router& store);
 
-// Replaces each order to forget that has had its week by a tombstone.
-void expire_orders(Client& client, Date now);
+// Replaces each order to forget that has had its week by a tombstone, in the client's group. The
+// tombstone lies where a subscriber with its number would.
+void expire_orders(Client& client, Router& store, Date now);
 
 }  // namespace kvod::store

@@ -51,6 +51,7 @@ void tidy(Client& client, const Json& range, const Bundle::Decide& decide) {
   Trickle changes(client);
   for (bool more = true; std::exchange(more, false); changes.flush()) {
     for (const Bundle& bundle : bundles_in(client.read_all(range))) {
+      if (!serves(client, bundle.pack.key)) continue;
       std::optional<Bundle::Revision> revision;
       try {
         revision = bundle.revise(decide);
@@ -88,7 +89,7 @@ void mark_values_under(Client& client, std::string_view prefix, Trickle& changes
         entries_in(client.look_up({get(page)}).at(0).at("response_range"));
     for (const Entry& entry : some) {
       const std::string marked = with_key_mark(entry.value);
-      if (marked == entry.value) continue;
+      if (marked == entry.value || !serves(client, entry.key)) continue;
       changes.add(when({has_value(entry.key, entry.value)}, {put(entry.key, marked)}), 1,
                   marked.size());
     }
@@ -134,7 +135,7 @@ void tidy_viewings(Client& client, int slice, Retention keep, Date now) {
 void expire_seats(Client& client, Date now) {
   Trickle changes(client);
   client.scan(keys::kHouseholds, 0, [&](const Entry& entry) {
-    if (!is_intact(entry.value)) return;
+    if (!is_intact(entry.value) || !serves(client, entry.key)) return;
     const Household before = decode_household(entry.value);
     Household after = before;
     after.expire(now);
@@ -180,6 +181,7 @@ void run_expiry(const StoreConfig& config, std::size_t self, const std::stop_tok
     const auto slice = static_cast<int>(step % keys::kSlices);
     if (slice % members != self) continue;
     try {
+      hold_own_deed(client, config);
       const Date now = agree_on_date(client, members, self, date_now());
       if (now == Date{}) continue;
       expire_records(client, days_before(now, config.keep.records_days));
@@ -188,7 +190,8 @@ void run_expiry(const StoreConfig& config, std::size_t self, const std::stop_tok
       if (self == 0) mark_old_values(client);
       if (slice % kSlicesBetweenSeats != 0) continue;
       expire_seats(client, now);
-      expire_orders(client, now);
+      Router store(config, 10s, stop);
+      expire_orders(client, store, now);
     } catch (const std::exception& error) {
       spdlog::debug("store: nothing expires this time: {}", error.what());
     }

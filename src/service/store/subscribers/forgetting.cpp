@@ -36,39 +36,47 @@ std::size_t erase_from(Client& client, const std::function<std::vector<Entry>()>
   return erased.size();
 }
 
-std::set<SubscriberId> find_all_subscribers(Client& client, Retention keep) {
-  std::vector<Json> ranges = find_record_ranges(client, keep);
-  for (int slice = 0; slice < keys::kSlices; ++slice) {
-    ranges.push_back(keys_under(keys::slice(slice)));
-  }
+std::set<SubscriberId> find_all_subscribers(Router& store, Retention keep) {
   std::set<SubscriberId> subscribers;
-  for (const Json& range : ranges) {
-    for (const auto& [key, value] : unpacked(client.read_all(range))) {
-      subscribers.insert(keys::subscriber_in(key));
-    }
+  const auto add = [&](const std::vector<Entry>& stored) {
+    for (const auto& [key, value] : unpacked(stored)) subscribers.insert(keys::subscriber_in(key));
+  };
+  for (const Json& range : find_record_ranges(store, keep)) add(store.read_all(range));
+  for (int slice = 0; slice < kSlices; ++slice) {
+    store.in_slice(slice,
+                   [&](Client& client) { add(client.read_all(keys_under(keys::slice(slice)))); });
   }
   return subscribers;
 }
 
-// A hash cannot be undone, so this reads the whole store. Only a restore calls for it.
-void erase_the_buried(Client& client, Retention keep) {
-  const std::map<SubscriberId, Orders::Tombstone> tombstones = read_tombstones(client);
+// The subscriber that a tombstone stands for may be in any group.
+void heed_new_tombstones(Client& client, Router& store, Retention keep) {
+  const std::optional<Entry> came = client.read(keys::kTombstoneCame);
+  if (!came) return;
+  erase_the_buried(store, keep);
+  client.commit(
+      {when({last_changed(one_key(came->key), came->revision)}, {erase(one_key(came->key))})});
+}
+
+}  // namespace
+
+void erase_the_buried(Router& store, Retention keep) {
+  const std::map<SubscriberId, Orders::Tombstone> tombstones = read_tombstones(store);
   if (tombstones.empty()) return;
   std::set<Orders::Tombstone> hash_keys;
   for (const auto& [hash, tombstone] : tombstones) {
     hash_keys.insert({.hash_key = tombstone.hash_key});
   }
-  for (const SubscriberId subscriber : find_all_subscribers(client, keep)) {
+  for (const SubscriberId subscriber : find_all_subscribers(store, keep)) {
     for (const Orders::Tombstone& hash_key : hash_keys) {
       const auto found = tombstones.find(hashed(subscriber, hash_key));
-      if (found != tombstones.end()) {
+      if (found == tombstones.end()) continue;
+      store.for_subscriber(subscriber, [&](Client& client) {
         erase_subscriber(client, keep, subscriber, found->second.forgotten);
-      }
+      });
     }
   }
 }
-
-}  // namespace
 
 Forgotten erase_subscriber(Client& client, Retention keep, SubscriberId subscriber, Date until) {
   const auto viewings = [&] { return client.read_all(keys_under(keys::viewings_of(subscriber))); };
@@ -91,23 +99,22 @@ Forgotten erase_subscriber(Client& client, Retention keep, SubscriberId subscrib
 // A mark's value is the date at which it was carried out, or 1970.
 void carry_out_forgetting(Client& client, Retention keep, Marks which) {
   for (const Entry& mark : client.read_all(keys_under(keys::kForgotten))) {
+    if (!serves(client, mark.key)) continue;
     if (which == Marks::kNew && decode_date(mark.value) != Date{}) continue;
     erase_subscriber(client, keep, keys::subscriber_in(mark.key),
                      Date(Date::duration(keys::id_in(mark.key))));
     client.commit({when({has_value(mark.key, mark.value)}, {put(mark.key, encode(date_now()))})});
   }
-  const std::optional<Entry> came = client.read(keys::kTombstoneCame);
-  if (came || which == Marks::kAll) erase_the_buried(client, keep);
-  if (!came) return;
-  client.commit(
-      {when({last_changed(one_key(came->key), came->revision)}, {erase(one_key(came->key))})});
 }
 
 void run_forgetting(const StoreConfig& config, const std::stop_token& stop) {
   Client client(config, 10s, stop);
   while (rest(stop, 3s)) {
     try {
+      hold_own_deed(client, config);
       carry_out_forgetting(client, config.keep, Marks::kNew);
+      Router store(config, 10s, stop);
+      heed_new_tombstones(client, store, config.keep);
     } catch (const std::exception& error) {
       spdlog::debug("store: nobody is forgotten this time: {}", error.what());
     }

@@ -2,7 +2,7 @@
 
 #include <stop_token>
 
-#include "service/store/etcd/client.h"
+#include "service/store/etcd/router.h"
 #include "service/store/session_report.h"
 
 // Carries out orders to forget. The command does so itself, but it may be killed, and a restore may
@@ -19,7 +19,10 @@ struct Forgotten {
 Forgotten erase_subscriber(Client& client, Retention keep, SubscriberId subscriber, Date until);
 
 enum class Marks : std::uint8_t { kNew, kAll };
+// Those of the client's group.
 void carry_out_forgetting(Client& client, Retention keep, Marks which);
+// A hash cannot be undone, so this reads the whole store. Only a restore calls for it.
+void erase_the_buried(Router& store, Retention keep);
 
 // A member looks for new marks, until `stop`.
 void run_forgetting(const StoreConfig& config, const std::stop_token& stop);

@@ -73,19 +73,27 @@ std::set<std::string> find_hours_over_before(Client& client, Retention keep, Dat
 
 }  // namespace
 
-std::vector<Json> find_record_ranges(Client& client, Retention keep, std::optional<Date> since) {
+std::vector<Json> find_record_ranges(Router& store, Retention keep, std::optional<Date> since) {
   const Span span(keep);
-  const auto over = since ? find_hours_over_before(client, keep, *since) : std::set<std::string>();
-  std::vector<Json> all;
-  all.push_back(span.before);
-  for (const keys::Hour hour : span.hours) {
-    const std::string folder = keys::records_in(hour);
-    if (!over.contains(folder)) all.push_back(keys_under(folder));
-  }
-  all.push_back(span.after);
-  std::vector<Json> occupied;
-  for (const std::size_t index : which_have_keys(client, all)) occupied.push_back(all[index]);
-  return occupied;
+  std::map<std::string, Json> occupied;  // by their first keys
+  store.in_every_slice([&](Client& client, const Slices&) {
+    const auto over =
+        since ? find_hours_over_before(client, keep, *since) : std::set<std::string>();
+    std::vector<Json> all;
+    all.push_back(span.before);
+    for (const keys::Hour hour : span.hours) {
+      const std::string folder = keys::records_in(hour);
+      if (!over.contains(folder)) all.push_back(keys_under(folder));
+    }
+    all.push_back(span.after);
+    for (const std::size_t index : which_have_keys(client, all)) {
+      occupied[bytes_in(all[index], "key")] = all[index];
+    }
+  });
+  std::vector<Json> ranges;
+  ranges.reserve(occupied.size());
+  for (auto& [first, range] : occupied) ranges.push_back(std::move(range));
+  return ranges;
 }
 
 std::vector<std::string> find_unpacked_hours(Client& client, Retention keep, Date until) {

@@ -1,14 +1,13 @@
 #pragma once
 
-#include "service/store/etcd/client.h"
+#include "service/store/etcd/router.h"
 #include "service/store/session_report.h"
 
 namespace kvod::store {
 
 // Ranges of keys, the oldest first, that hold every record of a session that ended `since` then,
 // and maybe others. They are small, because etcd walks all of a range for each page that is read.
-std::vector<Json> find_record_ranges(Client& client, Retention keep,
-                                     std::optional<Date> since = {});
+std::vector<Json> find_record_ranges(Router& store, Retention keep, std::optional<Date> since = {});
 
 // The folders of the hours that began before `until` and have a record that is not packed.
 std::vector<std::string> find_unpacked_hours(Client& client, Retention keep, Date until);

@@ -50,13 +50,36 @@ bool is_open_for(const Title& edition, const StoredGrant& grant, Date now) {
          (grant.edition == edition.id || grant.edition == TitleId{});
 }
 
-bool has_open_grant(Client& client, SubscriberId subscriber, const Title& edition, Date now,
+std::vector<Entry> read_in_slice(Router& store, int slice, const Json& range) {
+  return store.in_slice(slice, [&](Client& client) { return client.read_all(range); });
+}
+
+Entries viewings_of(Router& store, SubscriberId subscriber) {
+  return unpacked(
+      read_in_slice(store, slice_of(subscriber), keys_under(keys::viewings_of(subscriber))));
+}
+
+Entries viewings_in(Router& store, int slice) {
+  return unpacked(read_in_slice(store, slice, keys_under(keys::slice(slice))));
+}
+
+Orders orders_of(Router& store, SubscriberId subscriber) {
+  return store.for_subscriber(subscriber,
+                              [&](Client& client) { return read_orders(client, subscriber); });
+}
+
+void decide(Router& store, SubscriberId subscriber, bool block, Date date) {
+  store.for_subscriber(subscriber, [&](Client& client) {
+    change_orders(client, subscriber, [&](Orders& orders) { orders.decide(block, date); });
+  });
+}
+
+bool has_open_grant(Router& store, SubscriberId subscriber, const Title& edition, Date now,
                     const ScreensGrant* held = nullptr) {
-  const StopList stop_list{.orders = {{subscriber, read_orders(client, subscriber)}}};
+  const StopList stop_list{.orders = {{subscriber, orders_of(store, subscriber)}}};
   std::vector<Position> positions;
   std::map<std::uint8_t, StoredGrant> grants;
-  const Json viewings = keys_under(keys::viewings_of(subscriber));
-  for (const auto& [key, value] : unpacked(client.read_all(viewings))) {
+  for (const auto& [key, value] : viewings_of(store, subscriber)) {
     const ViewingRecord record = decode_at(key, value, decode_viewing);
     positions.push_back({TitleId{keys::id_in(key)}, record.places});
     if (positions.back().title == edition.viewings_id()) grants = record.grants;
@@ -77,21 +100,23 @@ bool has_open_grant(Client& client, SubscriberId subscriber, const Title& editio
 }  // namespace
 
 Subscribers::Subscribers(const StoreConfig& config)
-    : config_(config), client_(std::make_unique<Client>(config, kPatience)) {}
+    : config_(config), store_(std::make_unique<Router>(config, kPatience)) {}
 
 Subscribers::~Subscribers() = default;
 
 Subscribers::Account Subscribers::read(SubscriberId subscriber) {
   Account account;
-  account.blocked_since = read_orders(*client_, subscriber).blocked_since;
-  if (const auto stored = client_->read(keys::household(subscriber))) {
+  account.blocked_since = orders_of(*store_, subscriber).blocked_since;
+  const auto read_household = [&](Client& client) {
+    return client.read(keys::household(subscriber));
+  };
+  if (const auto stored = store_->for_subscriber(subscriber, read_household)) {
     Household household = decode_household(stored->value);
     household.expire(agreed_date(config_));
     std::erase_if(household.seats, std::mem_fn(&Household::Seat::is_stopped));
     account.playing = std::move(household.seats);
   }
-  const Json viewings = keys_under(keys::viewings_of(subscriber));
-  for (const auto& [key, value] : unpacked(client_->read_all(viewings))) {
+  for (const auto& [key, value] : viewings_of(*store_, subscriber)) {
     account.viewings[TitleId{keys::id_in(key)}] = decode_viewing(value);
   }
   return account;
@@ -102,7 +127,7 @@ bool Subscribers::anybody_has_place(TitleId film) {
     return saved->place.resume_frame() != 0;
   };
   for (int slice = 0; slice < keys::kSlices; ++slice) {
-    for (const auto& [key, value] : unpacked(client_->read_all(keys_under(keys::slice(slice))))) {
+    for (const auto& [key, value] : viewings_in(*store_, slice)) {
       if (keys::id_in(key) != raw(film)) continue;
       const ViewingRecord record = decode_at(key, value, decode_viewing);
       if (!record.bookmarks.empty() || std::ranges::any_of(record.places.choices(), is_under_way)) {
@@ -122,8 +147,8 @@ std::map<TitleId, SubscriberId> Subscribers::find_viewers(std::vector<const Titl
     return edition->retired && now >= Date(edition->retired_at) + auth::Grant::kLasts;
   });
   std::map<TitleId, SubscriberId> viewers;
-  const auto search = [&](const std::string& prefix) {
-    for (const auto& [key, value] : unpacked(client_->read_all(keys_under(prefix)))) {
+  const auto search = [&](const Entries& viewings) {
+    for (const auto& [key, value] : viewings) {
       const TitleId film{keys::id_in(key)};
       std::erase_if(editions, [&](const Title* edition) {
         if (edition->viewings_id() != film) return false;
@@ -132,14 +157,14 @@ std::map<TitleId, SubscriberId> Subscribers::find_viewers(std::vector<const Titl
         };
         const SubscriberId subscriber = keys::subscriber_in(key);
         return std::ranges::any_of(decode_at(key, value, decode_viewing).grants, is_open) &&
-               has_open_grant(*client_, subscriber, *edition, now) &&
+               has_open_grant(*store_, subscriber, *edition, now) &&
                viewers.emplace(edition->id, subscriber).second;
       });
     }
   };
-  search(keys::viewings_of(likely));
+  search(viewings_of(*store_, likely));
   for (int step = 0; step < keys::kSlices && !editions.empty(); ++step) {
-    search(keys::slice((keys::slice_of(likely) + step) % keys::kSlices));
+    search(viewings_in(*store_, (slice_of(likely) + step) % kSlices));
   }
   return viewers;
 }
@@ -150,19 +175,17 @@ std::optional<SubscriberId> Subscribers::find_viewer_among(const std::vector<Scr
   const Date now = agreed_date(config_);
   const auto found = std::ranges::find_if(held, [&](const ScreensGrant& one) {
     return is_open_for(edition, one.grant, now) &&
-           has_open_grant(*client_, one.screen.first, edition, now, &one);
+           has_open_grant(*store_, one.screen.first, edition, now, &one);
   });
   return found == held.end() ? std::nullopt : std::optional(found->screen.first);
 }
 
 void Subscribers::block(SubscriberId subscriber) {
-  const Date date = agreed_date(config_);
-  change_orders(*client_, subscriber, [date](Orders& orders) { orders.decide(true, date); });
+  decide(*store_, subscriber, true, agreed_date(config_));
 }
 
 void Subscribers::unblock(SubscriberId subscriber) {
-  const Date date = agreed_date(config_);
-  change_orders(*client_, subscriber, [date](Orders& orders) { orders.decide(false, date); });
+  decide(*store_, subscriber, false, agreed_date(config_));
 }
 
 // The order ends each session that has begun, and bars what it still has on its way. So no session
@@ -173,15 +196,19 @@ Forgotten Subscribers::forget(SubscriberId subscriber) {
   visit_all({subscriber}, [&](const SessionReport&) { ++had.records; });
   // Too early a date would stop no session, and too late a one would bar those that are to come.
   const Date date = agreed_date(config_, OwnClock::kIgnored);
-  merge_orders(*client_, subscriber, {.forgotten = date + kDatesApart});
+  store_->for_subscriber(subscriber, [&](Client& client) {
+    merge_orders(client, subscriber, {.forgotten = date + kDatesApart});
+  });
   std::this_thread::sleep_for(2 * kDatesApart);  // so that whatever begins after this is let be
-  for (const std::string& key :
-       {keys::household(subscriber), keys::under(keys::kDisplaced, subscriber)}) {
-    while (const std::optional<Entry> left = client_->read(key)) {
-      client_->commit({when({has_value(key, left->value)}, {erase(one_key(key))})});
+  const Forgotten rest = store_->for_subscriber(subscriber, [&](Client& client) {
+    for (const std::string& key :
+         {keys::household(subscriber), keys::under(keys::kDisplaced, subscriber)}) {
+      while (const std::optional<Entry> left = client.read(key)) {
+        client.commit({when({has_value(key, left->value)}, {erase(one_key(key))})});
+      }
     }
-  }
-  const Forgotten rest = erase_subscriber(*client_, config_.keep, subscriber, Date::max());
+    return erase_subscriber(client, config_.keep, subscriber, Date::max());
+  });
   return {std::max(had.viewings, rest.viewings), std::max(had.records, rest.records)};
 }
 
@@ -202,15 +229,17 @@ void Subscribers::visit_all(const Filter& filter,
                             const std::function<void(const SessionReport&)>& visit) {
   const auto& [subscriber, since] = filter;
   if (subscriber) {
-    const std::vector<Entry> stored = read_records_near(*client_, config_.keep, *subscriber);
+    const std::vector<Entry> stored = store_->for_subscriber(*subscriber, [&](Client& client) {
+      return read_records_near(client, config_.keep, *filter.subscriber);
+    });
     std::ranges::for_each(records_in(stored, filter), std::cref(visit));
     return;
   }
-  const auto read_records = [&](Client& reader, const Json& range) {
+  const auto read_records = [&](Router& reader, const Json& range) {
     return records_in(reader.read_all(range), filter);
   };
-  const std::vector<Json> ranges = find_record_ranges(*client_, config_.keep, since);
-  std::deque<Client> readers;
+  const std::vector<Json> ranges = find_record_ranges(*store_, config_.keep, since);
+  std::deque<Router> readers;
   std::vector<std::future<std::vector<SessionReport>>> reads;
   for (std::size_t next = 0; next < ranges.size(); ++next) {
     while (reads.size() < std::min(ranges.size(), next + kReaders)) {

@@ -53,7 +53,7 @@ class Subscribers {
   void visit_all(const Filter& filter, const std::function<void(const SessionReport&)>& visit);
 
   StoreConfig config_;
-  std::unique_ptr<Client> client_;
+  std::unique_ptr<Router> store_;
 };
 
 }  // namespace kvod::store

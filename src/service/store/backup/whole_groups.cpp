@@ -1,0 +1,111 @@
+#include "service/store/backup/whole_groups.h"
+
+#include <spdlog/spdlog.h>
+
+#include "service/store/etcd/announced_groups.h"
+#include "service/store/etcd/store_name.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
+
+namespace kvod::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPatience = 10s;
+constexpr Duration kRestWhileUnmarked = 500ms;  // a new store's first viewer may be waiting
+constexpr Duration kRestOnceMarked = 10s;       // group 0 may be made anew, and forget the name
+
+std::string name_key(std::uint32_t number) {
+  return fmt::format("{}{:x}", keys::kGroupNames, number);
+}
+
+std::string value_of(Client& client, std::string_view key) {
+  return found(client.look_up({get(one_key(key))}).at(0)).value_or(Entry{}).value;
+}
+
+bool has_titles(Client& first) {
+  std::vector<Json> reads;
+  for (const std::string_view prefix : {keys::kFilms, keys::kOldTitles, keys::kPurged}) {
+    Json range = keys_under(prefix);
+    range.update({{"limit", 1}, {"keys_only", true}});
+    reads.push_back(get(std::move(range)));
+  }
+  return std::ranges::any_of(first.look_up(std::move(reads)),
+                             [](const Json& result) { return found(result).has_value(); });
+}
+
+// The condition keeps a late request out of a group that has been made anew since.
+void mark(Client& group, const std::string& name) {
+  group.commit({when({has_value(keys::kStoreName, name)}, {put(keys::kWhole, "yes")})});
+}
+
+// Returns whether the group is marked.
+bool mark_if_whole(Client& first, Client& group, std::uint32_t number) {
+  std::string name = value_of(group, keys::kStoreName);
+  if (name.empty()) name = name_of_store(group);
+  const std::string key = name_key(number);
+  if (value_of(first, key).empty()) first.commit({when({has_value(key, "")}, {put(key, name)})});
+  if (!value_of(group, keys::kWhole).empty()) return true;
+  if (!has_titles(first) || first.read(key).value_or(Entry{}).value != name) return false;
+  mark(group, name);
+  return true;
+}
+
+}  // namespace
+
+void keep_marking_whole(const StoreConfig& config, const std::stop_token& stop) {
+  Client first(config.of_group(0), kPatience, stop);
+  Client group(config, kPatience, stop);
+  for (Duration pause{}; rest(stop, pause);) {
+    pause = kRestWhileUnmarked;
+    try {
+      if (mark_if_whole(first, group, config.group)) pause = kRestOnceMarked;
+    } catch (const std::exception& error) {
+      spdlog::debug("store: cannot tell whether this group is whole: {}", error.what());
+    }
+  }
+}
+
+bool was_made_anew(Client& first, Client& group, std::uint32_t number) {
+  const std::optional<Entry> known = first.read(name_key(number));
+  return known && known->value != name_of_store(group);
+}
+
+void require_whole_groups(const StoreConfig& config, Client& first) {
+  learn_groups(config, first);
+  for (std::uint32_t number = 1; number < config.count_groups(); ++number) {
+    Client group(config.of_group(number), kPatience);
+    if (group.read(keys::kRestoring)) {
+      throw Error("group {} of the store is being restored; finish that first", number);
+    }
+    if (!was_made_anew(first, group, number)) continue;
+    throw Error(
+        "group {} of the store has lost its data, so its subscribers' saves and resumes wait. "
+        "First "
+        "`kvod restore FILE`, or `kvod restore --from-nodes` to go on without their places",
+        number);
+  }
+}
+
+void accept_as_whole(Client& first, Client& group, std::uint32_t number, Date restored_until) {
+  const std::string name = name_of_store(group);
+  std::vector<Json> notes{put(name_key(number), name)};
+  if (was_made_anew(first, group, number)) {
+    const std::optional<Entry> earlier = first.read(keys::kLostFrom);
+    const Date from = std::min(restored_until, earlier ? decode_date(earlier->value) : Date::max());
+    notes.insert(notes.end(),
+                 {put(keys::kLostFrom, encode(from)), put(keys::kLostUntil, encode(date_now()))});
+  }
+  first.commit(std::move(notes));
+  mark(group, name);
+}
+
+bool may_hold_lost_places(Client& first, Date backed_up) {
+  const std::optional<Entry> from = first.read(keys::kLostFrom);
+  const std::optional<Entry> until = first.read(keys::kLostUntil);
+  return from && until && decode_date(from->value) < backed_up &&
+         backed_up <= decode_date(until->value);
+}
+
+}  // namespace kvod::store
