@@ -45,10 +45,7 @@ It takes the least of a minute's samples, since a recorder that was held up has 
 **Left.**
 
 - [Three cases of several faults](what-a-recorder-cannot-know.md#what-a-mend-does-not-reach) still lose pictures.
-- If the clock jumps within a gap, the mend and the live edition may place the new clock apart. A tester (a model) ran it in virtual time: a jump back of 0.4 s lost 10 pictures, and a jump of 3,000 s lost none with groups of 12, and one with groups of 35.
-  The live edition goes on by the new clock, so the gap has fewer frames than the mender has pictures. A cure must mend whole blocks too, until a later gap takes up the difference. It was not tried.
-- A recorder waits only 10 s for a first picture by which to measure its path, and then goes past blocks that it has yet to hear. With a dropout of 2 s in the title's fifth second, paths 9.5 s apart lost nothing, 11 s lost 24 pictures, and 14 to 55 s lost 56.
-  A wait of 60 s was weighed. By reading, a deaf recorder's bids would then hold up the edge at each flawed block of the first minute. Nor would it help a recorder that hears the channel before the title begins, and so never waits. A cure must go back over the blocks that were passed before the path was known.
+- [Two losses that took one fault each](a-block-is-passed-on-proof.md) were cured later.
 
 **Tests.** `Trail.*` runs real cutters, trails, bids and a log in virtual time, on 24 seeds of paths, dropouts and absences; 40 were run once. `Duty.*` has the accounts. On real processes: `test_a_dropout_on_the_shorter_of_two_paths_costs_no_picture` and `test_a_title_with_a_gap_waits_for_each_recorders_disk_and_says_what_it_lacks`.
 

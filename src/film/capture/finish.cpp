@@ -74,7 +74,8 @@ class Replay {
     for (std::size_t tries = 0; tries < sources_.size(); ++tries) {
       const auto& [server, log] = sources_.front();
       if (const std::optional<recording::Reply> reply = log->ask(title_.id, request)) {
-        if (reply->chunk().cursor().flawed()) {
+        // A run of mends may go on over whole blocks.
+        if (reply->chunk().cursor().flawed() || reply->has_mend() || block_ == mended_until_) {
           if (std::optional<Block> fuller = take_the_fullest()) return fuller;
         }
         if (std::optional<Block> block = take(reply->chunk())) return block;
@@ -100,7 +101,7 @@ class Replay {
   }
 
   std::uint32_t lost_blocks() const { return lost_blocks_; }
-  FrameIndex missing_frames() const { return missing_frames_; }
+  FrameIndex missing_frames() const { return missing_frames_ + splicer_.pushed_out(); }
   const CaptionServices& captions() const { return captions_.services(); }
 
  private:
@@ -157,6 +158,7 @@ class Replay {
   std::optional<Block> take_the_fullest() {
     const Poll found = poll(recording::Request::FETCH, block_);
     const bool takes_the_mend = found.versions().is_mended() && splicer_.takes_the_mend(block_);
+    if (takes_the_mend) mended_until_ = block_ + 1;
     const std::optional<recording::Chunk>& fullest = takes_the_mend ? found.mend : found.live;
     return fullest ? take(*fullest) : std::nullopt;
   }
@@ -199,6 +201,7 @@ class Replay {
   std::uint32_t lost_blocks_ = 0;
   FrameIndex missing_frames_ = 0;
   BlockIndex block_ = 0;
+  std::optional<BlockIndex> mended_until_;  // the end of the latest mend that was taken
 };
 
 // Each try has an id and a key of its own, so that no nonce is ever used twice.

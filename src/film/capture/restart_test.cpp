@@ -24,6 +24,7 @@ struct Shown {
 Shown plan(Ear& ear, const Order& order, BlockIndex block, Cursor& cursor) {
   const Layout layout = ear.cutter.plan(order, block, cursor);
   cursor = layout.cursor;
+  cursor.clear_pictures();  // so that the clock and the dates alone must do
   Shown shown{.first_arrival_ms = ms_of(ear.cutter.arrival_of(layout).value_or(Date())),
               .last_pts = cursor.last_pts()};
   for (const Layout::Frame& frame : layout.frames) {

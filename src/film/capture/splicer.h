@@ -25,15 +25,24 @@ class Splicer {
       }
     }
     run_until_ = block + static_cast<BlockIndex>(run.size());
-    taken_until_ = block + static_cast<BlockIndex>(recording::mends_to_take(run, next));
+    const std::size_t taken = recording::mends_to_take(run, next);
+    taken_until_ = block + static_cast<BlockIndex>(taken);
+    // What is pushed past the title's end was on the air after it.
+    if (taken_until_ < blocks_) {
+      pushed_out_ += recording::pushed_out_by(std::span(run).first(taken));
+    }
     return block < taken_until_;
   }
+
+  // The pictures of the live edition that the mends so far have left no room for.
+  FrameIndex pushed_out() const { return pushed_out_; }
 
  private:
   BlockIndex blocks_;
   Look look_;
   BlockIndex run_until_ = 0;
   BlockIndex taken_until_ = 0;
+  FrameIndex pushed_out_ = 0;
 };
 
 }  // namespace kvod::capture

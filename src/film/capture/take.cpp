@@ -75,7 +75,7 @@ Take::Figures Take::figures() const {
   Figures figures = figures_;
   if (!order_.has_format()) return figures;
   const Timeline timeline = timeline_of(order_);
-  figures.is_whole = figures.blocks >= timeline.blocks();
+  figures.is_whole = figures.account.passed >= timeline.blocks();
   if (const BlockIndex stored = std::max(figures.blocks, stored_until_);
       stored < timeline.blocks()) {
     figures.behind = timeline.on_air(site_.date()) - timeline.start_of(stored);
@@ -314,14 +314,19 @@ void Take::record(const std::stop_token& stop) {
 Seconds Take::take_a_step(Trail& trail) {
   const Order own = order();
   const Timeline timeline = timeline_of(own);
-  const BlockIndex block = trail.block();
-  if (block >= timeline.blocks()) return kBetweenLooks;
-  const Date end = air_date(timeline, timeline.first_frame(block + 1));
+  const Date end = air_date(timeline, timeline.first_frame(trail.block() + 1));
   std::unique_lock lock(mutex_);
   const Trail::Post post{names(own, site_.recorder), listener_ != nullptr,
-                         is_joining_at(block) && ms_of(end) >= own.disks_gone_ms()};
+                         is_joining_at(trail.block()) && ms_of(end) >= own.disks_gone_ms()};
   lock.unlock();
-  if (!trail.plan(own, post, site_.date())) {
+  const bool is_ready = trail.plan(own, post, site_.date());
+  const BlockIndex block = trail.block();
+  lock.lock();
+  figures_.blocks = block;
+  trail.tell(figures_.account);
+  lock.unlock();
+  if (block >= timeline.blocks()) return kBetweenLooks;
+  if (!is_ready) {
     return std::clamp(-trail.since_the_end(site_.date()), kBetweenGlances, kBetweenLooks);
   }
 

@@ -29,6 +29,7 @@ constexpr int kSide = 64;
 constexpr int kBits = 8;
 constexpr int kPictures = 192;
 constexpr int kSlate = -1;
+constexpr int kLeadIn = 255;
 constexpr double kStreamKbps = 1000;
 constexpr double kToneHz = 437;  // so that no frame or block holds whole periods
 constexpr Seconds kBegins = 1'800'000'000;
@@ -79,15 +80,17 @@ struct Coding {
   AVRational rate{25, 1};  // the headers always say 25
   VideoCodec codec = VideoCodec::kH264;
   int b_frames = 0;
-  int captions_from = kPictures;  // the first picture that has some
-  bool grainy = false;            // so that each picture takes several transport packets
-  int first_number = 0;           // that is drawn
+  std::optional<int> captions_from;  // the first picture that has some
+  bool grainy = false;               // so that each picture takes several transport packets
+  int first_number = 0;              // that is drawn
+  int pictures = kPictures;
+  int lead_in = 0;  // the first so many of them are all drawn as kLeadIn
 };
 
 // Plain pictures are coded as ingest codes them, under a cap. The rate only sets the feed's clock.
 inline av::Owned<AVCodecContext> open_encoder(int group, const Coding& coding) {
   if (coding.codec == VideoCodec::kH264 && coding.b_frames == 0 && !coding.grainy &&
-      coding.captions_from == kPictures) {
+      !coding.captions_from) {
     const ingest::Recipe recipe{
         .timeline = {{.frames_per_block = group}},
         .format = {.width = kSide, .height = kSide, .matrix = AVCOL_SPC_SMPTE170M},
@@ -142,10 +145,12 @@ inline Feed make_feed(int group, const std::function<Ticks(int)>& clock_of,
   int drawn = 0;
   av::Owned<AVFrame> picture;
   const auto next_picture = [&] {
-    picture = drawn < kPictures ? draw(coding.first_number + drawn) : nullptr;
+    const int number =
+        drawn < coding.lead_in ? kLeadIn : coding.first_number + drawn - coding.lead_in;
+    picture = drawn < coding.pictures ? draw(number) : nullptr;
     if (picture && coding.grainy) add_grain(*picture);
     if (picture) picture->pts = drawn++;
-    if (picture && picture->pts >= coding.captions_from) add_caption(*picture);
+    if (picture && picture->pts >= coding.captions_from.value_or(drawn)) add_caption(*picture);
     return picture.get();
   };
   const std::array streams{ts::AudioStream{"eng", {}}};

@@ -30,7 +30,8 @@ class Trail {
   const Cursor& live() const { return live_; }  // of the live edition's block before
   void tell(Account& account) const;
 
-  // False while more of the block is worth waiting for.
+  // False while more of the block is worth waiting for, and at the title's end. It may go back to
+  // an earlier block, also from there.
   bool plan(const Order& order, Post post, Date now);
   Seconds since_the_end(Date now) const;  // of the block, by this recorder's path
 
@@ -57,7 +58,15 @@ class Trail {
     Cutter::Block block;
   };
 
-  Step judge_what_is_stored(const recording::Versions& stored, Date now) const;
+  // Where it stood before a block.
+  struct Place {
+    BlockIndex block = 0;
+    Cursor live;
+    Cursor fullest;
+  };
+
+  void review_what_it_has_passed(Date now);
+  Step judge_what_is_stored(const recording::Versions& stored, Date now);
   BlockIndex next_worth_a_look(BlockIndex chosen_until, Date now);
 
   const std::uint32_t recorder_;
@@ -68,10 +77,18 @@ class Trail {
   Cursor live_;
   Cursor fullest_;            // of the versions of the block before
   bool has_skipped_ = false;  // so both cursors are of a much earlier block
+  // The flawed blocks that it has passed with its path unknown, whose pictures may be on their way.
+  std::deque<Place> unproven_;
+  // The end of the last block that it has passed with no mend, or the title's. A run of mends that
+  // is behind the live edition is of use only if it is finished.
+  BlockIndex unmended_until_ = 0;
+  BlockIndex skips_until_ = 0;  // such a run shows a gap that the live edition has no slate for
+  bool follows_a_mend_ = false;
   std::optional<Drought> drought_;
   Post post_;  // like the rest, for the present block
   Layout layout_;
   recording::Bid bid_;
+  bool is_behind_ = false;  // as in a mend's cursor
   std::optional<Seconds> ready_at_;
   std::optional<Cut> cut_;
 };

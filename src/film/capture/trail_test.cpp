@@ -15,8 +15,10 @@ namespace {
 using recording::Reply;
 using recording::Request;
 using testing::Contains;
+using testing::IsEmpty;
 
 constexpr Seconds kStep = 0.05;
+constexpr Seconds kListensFrom = -10;
 constexpr int kGroup = 12;
 
 // What one recorder gets of the feed, and when it can reach the servers.
@@ -45,7 +47,7 @@ class Studio {
   explicit Studio(const std::vector<Path>& paths, const Feed& feed = the_feed(), Seconds more = 0,
                   const std::function<Format(Format)>& settle = std::identity()) {
     server_.boot_as_a_first_voter();
-    Ear first(by(paths.front(), feed));
+    Ear first(by(paths.front(), feed), kListensFrom);
     std::optional<Format> format;
     for (; !format; now_ += kStep) {
       first.hear_until(date());
@@ -54,15 +56,14 @@ class Studio {
     order_.add_feeds();
     order_.set_stream_kbps(kStreamKbps);
     *order_.mutable_format() = settle(*format);
-    order_.set_until_ms(order_.format().live_since_ms() +
+    order_.set_until_ms(ms_of(to_date(kBegins)) +
                         std::lround(1000 * (kCadence.time_of(kPictures - 1) + more)));
     for (const Path& path : paths) recorders_.emplace_back(recorders_.size(), path, feed, order_);
 
-    const auto is_at_work = [&](const Recorder& one) { return one.trail.block() < blocks(); };
-    for (; now_ < 2000 && std::ranges::any_of(recorders_, is_at_work); now_ += kStep) {
+    for (; now_ < 2000 && !may_be_finished(); now_ += kStep) {
       for (Recorder& recorder : recorders_) {
         if (now_ >= recorder.path.away_from && now_ < recorder.path.away_until) continue;
-        while (is_at_work(recorder) && take_a_step(recorder)) {
+        while (!may_be_finished() && take_a_step(recorder)) {
         }
       }
     }
@@ -74,10 +75,33 @@ class Studio {
   std::vector<int> finished() {
     const auto versions = [&](BlockIndex block) { return look(block, std::nullopt).versions; };
     Splicer splicer(blocks(), versions);
-    return pictures([&](BlockIndex block) {
+    std::vector<int> shown = pictures([&](BlockIndex block) {
       return versions(block).is_mended() && splicer.takes_the_mend(block);
     });
+    pushed_out_ = splicer.pushed_out();
+    return shown;
   }
+  // A line for each block that has a picture.
+  std::string describe() {
+    const std::vector<int> chosen = live();
+    const std::vector<int> mended =
+        pictures([&](BlockIndex block) { return look(block, {}).versions.mend.has_value(); });
+    const int frames = order_.format().frames_per_block();
+    const auto tell = [&](const Cursor& cursor, std::span<const int> all, BlockIndex block) {
+      return fmt::format(" {} to {} by {}, {} missing{}{};", all[block * frames],
+                         all[(block + 1) * frames - 1], cursor.writer(), cursor.missing(),
+                         cursor.flawed() ? ", flawed" : "", cursor.is_behind() ? ", behind" : "");
+    };
+    std::string lines;
+    for (BlockIndex block = 0; block < blocks(); ++block) {
+      const auto [live, mend] = look(block, {}).versions;
+      if (!mend && live->blank()) continue;
+      lines += fmt::format("\nblock {}:{}{}", block, tell(*live, chosen, block),
+                           mend ? " mended with" + tell(*mend, mended, block) : "");
+    }
+    return lines;
+  }
+  FrameIndex pushed_out() const { return pushed_out_; }  // of the finished title
   Account account(std::size_t recorder) const {
     Account told;
     recorders_.at(recorder).trail.tell(told);
@@ -87,7 +111,7 @@ class Studio {
  private:
   struct Recorder {
     Recorder(std::uint32_t id, const Path& own, const Feed& feed, const Order& order)
-        : path(own), ear(by(own, feed)), trail(id, order, ear.cutter) {}
+        : path(own), ear(by(own, feed), kListensFrom), trail(id, order, ear.cutter) {}
 
     Path path;
     Ear ear;
@@ -96,6 +120,20 @@ class Studio {
 
   Date date() const { return to_date(kBegins + now_); }
   BlockIndex blocks() const { return timeline_of(order_).blocks(); }
+
+  // At the first moment that the recorders' accounts allow.
+  bool may_be_finished() const {
+    BlockIndex least = blocks();
+    BlockIndex most = 0;
+    BlockIndex gaps_until = 0;
+    for (std::size_t recorder = 0; recorder < recorders_.size(); ++recorder) {
+      const Account told = account(recorder);
+      least = std::min(least, told.passed);
+      most = std::max(most, told.passed);
+      gaps_until = std::max(gaps_until, told.gaps_until);
+    }
+    return most >= blocks() && least >= gaps_until;
+  }
 
   recording::Sighting look(BlockIndex block, const std::optional<recording::Bid>& bid) {
     Request request = recording::request_for(Request::LOOK, block);
@@ -145,6 +183,7 @@ class Studio {
   }
 
   Seconds now_ = 0;
+  FrameIndex pushed_out_ = 0;
   Order order_;
   recording::Server server_;
   recording::Bids bids_;
@@ -208,7 +247,8 @@ TEST(PathMeter, TakesAFilmThatIsSentAgainForNoLongerPath) {
   for (const Seconds listening_from : {-10, 5}) {
     PathMeter meter;
     meter.note_recorded(timeline, first);
-    meter.note_heard(7, to_date(kBegins + 20), to_date(kBegins + listening_from));
+    meter.note_heard(7, {.arrival = to_date(kBegins + 20),
+                         .reception = {.listening_since = to_date(kBegins + listening_from)}});
     EXPECT_NEAR(meter.delay(), listening_from < 0 ? 20 : 0, 0.01);
   }
 }
@@ -226,23 +266,61 @@ TEST(Trail, ExpectedToFailABlockOfWhichEachHeardAnotherPartHasBoth) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
-TEST(Trail, ExpectedToFailADropoutBeforeAMuchLongerPathHasBroughtAPictureCostsNone) {
-  Studio studio({{.lost_from = 96, .lost_until = 144}, {.delay = 14}});
-  const std::vector<int> lost = lacking_in(studio.finished());
-  EXPECT_THAT(lost, testing::IsSubsetOf(numbers(96, 144)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost.size(), 0), "lost");
+TEST(Trail, ADropoutBeforeAMuchLongerPathHasBroughtAPictureCostsNone) {
+  for (const Seconds longer_by : {9.5, 11.0, 14.0, 30.0, 55.0}) {
+    Studio studio({{.lost_from = 96, .lost_until = 144}, {.delay = longer_by}});
+    EXPECT_EQ(studio.finished(), numbers(0, kPictures)) << longer_by;
+  }
 }
 
-// The live edition goes on by the new clock, which leaves the gap too short for its pictures.
-TEST(Trail, ExpectedToFailAClockThatGoesBackALittleInAMendedGapCostsNoPicture) {
-  const auto clock_of = [](int number) {
-    return to_ticks(7200 + kCadence.time_of(number) - (number >= 96 ? 0.4 : 0));
+// A channel is on the air before its programme, so the longer path has other pictures meanwhile.
+TEST(Trail, ADropoutWhileTheLongerPathStillHasTheProgrammeBeforeCostsNoPicture) {
+  constexpr int kBefore = 32 * kGroup;
+  Feed feed = make_feed(kGroup, steady_clock,
+                        {.grainy = true, .pictures = kBefore + kPictures, .lead_in = kBefore});
+  for (Burst& burst : feed) burst.at -= kCadence.time_of(kBefore);
+  for (const Seconds longer_by : {2.5, 5.0, 9.0, 14.0, 30.0}) {
+    Studio studio({{.lost_from = kBefore + 96, .lost_until = kBefore + 144}, {.delay = longer_by}},
+                  feed);
+    std::vector<int> shown = studio.finished();
+    shown.erase(shown.begin(), std::ranges::find(shown, 0));
+    EXPECT_EQ(shown, numbers(0, kPictures)) << longer_by;
+  }
+}
+
+Feed with_a_jump(int group, int at, Seconds by) {
+  const auto clock_of = [=](int number) {
+    return to_ticks(7200 + kCadence.time_of(number) + (number >= at ? by : 0));
   };
-  const Feed feed = make_feed(kGroup, clock_of, {.grainy = true});
-  Studio studio({{.lost_from = 84, .lost_until = 132}, {.away_until = 60}}, feed, 1);
+  return make_feed(group, clock_of, {.grainy = true});
+}
+
+// The live edition goes on by the new clock, which may leave the gap too short for its pictures.
+TEST(Trail, AClockThatJumpsInAMendedGapCostsNoPicture) {
+  for (const Seconds jump : {-1.6, -0.48, -0.4, 0.96, 3000.0}) {
+    const Feed feed = with_a_jump(kGroup, 96, jump);
+    for (const Path& other : {Path{.away_until = 60}, Path{.delay = 14}}) {
+      Studio studio({{.lost_from = 84, .lost_until = 132}, other}, feed, 2);
+      EXPECT_THAT(lacking_in(studio.finished()), IsEmpty()) << jump << " " << other.delay;
+      EXPECT_EQ(studio.pushed_out(), 0);
+    }
+  }
+}
+
+TEST(Trail, AClockThatJumpsInAMendedGapCostsNoPictureOfLongGroups) {
+  for (const Seconds jump : {-3000.0, -0.4, 3000.0}) {
+    Studio studio({{.lost_from = 70, .lost_until = 140}, {.away_until = 60}},
+                  with_a_jump(35, 105, jump), 2);
+    EXPECT_THAT(lacking_in(studio.finished()), IsEmpty()) << jump;
+  }
+}
+
+TEST(Trail, PicturesThatAMendPushesOutAreCountedIfItsRecorderThenLosesTheFeed) {
+  Studio studio({{.lost_from = 84, .lost_until = 132},
+                 {.lost_from = 156, .lost_until = kPictures, .away_until = 60}},
+                with_a_jump(kGroup, 96, -0.4), 1);
   const std::vector<int> lost = lacking_in(studio.finished());
-  EXPECT_THAT(lost, testing::IsSubsetOf(numbers(132, 142)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost.size(), 0), "lost");
+  EXPECT_EQ(studio.pushed_out(), std::ssize(lost));
 }
 
 // The dropouts are a group apart, since a block is the work of one recorder.
@@ -268,6 +346,29 @@ TEST(Trail, TheFinishedTitleHasEachPictureThatEitherHeardOnEverySeed) {
     EXPECT_EQ(Studio(paths).finished(), numbers(0, kPictures)) << "seed " << seed;
   }
 }
+
+class OneDropout : public testing::TestWithParam<int> {};
+
+TEST_P(OneDropout, CostsNoPictureWhateverThePathsAndTheClockDoMeanwhile) {
+  Random random(GetParam());
+  const int from = 72 + static_cast<int>(random.below(48));
+  const int until = from + 1 + static_cast<int>(random.below(48));
+  const Seconds jump = random.chance(0.3) ? random.between(-9000, 9000) : random.between(-2, 2);
+  const int at = kGroup * ((from + static_cast<int>(random.below(until - from))) / kGroup + 1);
+  std::vector<Path> paths(2);
+  paths[random.below(2)] = {.lost_from = from, .lost_until = until};
+  Path& longer = paths[random.chance(0.8) ? 1 : 0];
+  longer.delay = random.between(0, random.chance(0.5) ? 4 : 55);
+  Studio studio(paths, with_a_jump(kGroup, at, jump), paths[0].delay + 3);
+  EXPECT_THAT(lacking_in(studio.finished()), IsEmpty())
+      << fmt::format(
+             "path {} lacks {} to {}, the clock jumps by {} at {}, and the paths take {} and {}",
+             paths[0].lost_until > 0 ? 0 : 1, from, until, jump, at, paths[0].delay, paths[1].delay)
+      << studio.describe();
+}
+INSTANTIATE_TEST_SUITE_P(Trail, OneDropout, testing::Range(0, 24));
+// In the first, the dropout is just as long as the jump. The others have the shorter path ahead.
+INSTANTIATE_TEST_SUITE_P(RareTrail, OneDropout, testing::Values(389, 393, 411));
 
 }  // namespace
 }  // namespace kvod::capture::test

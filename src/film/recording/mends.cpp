@@ -67,4 +67,24 @@ std::size_t mends_to_take(std::span<const Versions> run, const std::optional<Cur
   return adds_a_picture ? count : 0;
 }
 
+FrameIndex pushed_out_by(std::span<const Versions> run) {
+  // A picture that one path has damaged has another hash, but the same time.
+  if (run.empty() || !run.back().live ||
+      run.back().live->last_pts() == run.back().mend->last_pts()) {
+    return 0;
+  }
+  std::set<std::uint64_t> mended;
+  for (const Versions& block : run) {
+    mended.insert(block.mend->pictures().begin(), block.mend->pictures().end());
+  }
+  FrameIndex since_a_mended_one = 0;
+  for (const Versions& block : run) {
+    if (!block.live) continue;
+    for (const std::uint64_t picture : block.live->pictures()) {
+      since_a_mended_one = mended.contains(picture) ? 0 : since_a_mended_one + 1;
+    }
+  }
+  return since_a_mended_one;
+}
+
 }  // namespace kvod::recording

@@ -34,12 +34,15 @@ struct Versions {
   std::optional<Cursor> live;
   std::optional<Cursor> mend;
 
-  bool is_mended() const { return mend && (!live || has_more(*mend, *live)); }
+  bool is_mended() const { return mend && (!live || mend->is_behind() || has_more(*mend, *live)); }
 };
 
 // How many of a run of mended blocks the finished title takes, from the first on. `next` is the
 // first live block after them that has a picture, if there is one. A feed that was only held up
 // is all in the live edition, after a gap, and its mends would show those pictures twice.
 std::size_t mends_to_take(std::span<const Versions> run, const std::optional<Cursor>& next);
+
+// How many of the live edition's pictures are lost where a run of mends ends behind that edition.
+FrameIndex pushed_out_by(std::span<const Versions> run);
 
 }  // namespace kvod::recording

@@ -55,9 +55,11 @@ void Cutter::add(FeedPacket packet, const Order& order) {
     return;
   }
   if (!packet.sound_track) {
+    if (!packet.coded || packet.loss != Loss::kNone) breaks_.push_back(packet.arrival);
     if (packet.coded) {
-      path_.note_heard(identity_of(*packet.coded), packet.arrival,
-                       packet.reception.listening_since);
+      path_.note_heard(
+          identity_of(*packet.coded),
+          {.pts = packet.coded->pts, .arrival = packet.arrival, .reception = packet.reception});
       last_picture_ = packet.arrival;
     }
     pictures_.add(std::move(packet));
@@ -115,6 +117,34 @@ std::optional<Date> Cutter::arrival_of(const Layout& layout) {
   return std::nullopt;
 }
 
+Cutter::Standing Cutter::compare(const Cursor& own, const Cursor& stored, const Cursor& before) {
+  const std::deque<Picture>& left = pictures_.first(1);
+  if (left.empty()) return Standing::kNotBehind;
+  const auto has = [](const Cursor& cursor, std::uint64_t picture) {
+    return std::ranges::count(cursor.pictures(), picture) > 0;
+  };
+  const auto is_stored = std::bind_front(has, std::cref(stored));
+  const bool adds = !is_stored(identity_of(*left.front().coded)) ||
+                    !std::ranges::all_of(own.pictures(), is_stored);
+  if (!adds || (!before.pictures().empty() && !goes_on_from(before))) return Standing::kNotBehind;
+
+  // Pictures come in the order of decoding, so some of the block before may have come later.
+  const Date first = left.front().stamp.arrival;
+  const auto is_to_come = [&](std::uint64_t picture) {
+    return has(own, picture) || (!has(before, picture) && path_.has_heard_since(picture, first));
+  };
+  if (std::ranges::all_of(stored.pictures(), is_to_come)) return Standing::kBehind;
+  const std::uint64_t last = *stored.pictures().rbegin();
+  return is_to_come(last) || path_.has_heard_since(last, after(first, -PathMeter::kLongest))
+             ? Standing::kNotBehind
+             : Standing::kMayBeBehind;
+}
+
+bool Cutter::goes_on_from(const Cursor& before) const {
+  const AVPacket* last = pictures_.last_dropped();
+  return last != nullptr && identity_of(*last) == *before.pictures().rbegin();
+}
+
 std::optional<std::string> Cutter::unrecorded_sound() const {
   if (!unrecorded_) return std::nullopt;
   return fmt::format("PID {} ({})", unrecorded_->stream.pid, unrecorded_->stream.marks.language);
@@ -126,6 +156,9 @@ void Cutter::wind_to(const Order& order, BlockIndex block, const Cursor& from) {
   const Timeline timeline = timeline_as_heard(order);
   pictures_.drop_through(mark_of(timeline, from));
   const Date on_air = air_date(timeline, timeline.first_frame(block));
+  while (!breaks_.empty() && breaks_.front() < after(on_air, -2 * PathMeter::kLongest)) {
+    breaks_.pop_front();
+  }
   if (unrecorded_ && unrecorded_->last_heard < on_air - SoundReel::kMostApart) unrecorded_.reset();
   const std::deque<Picture>& next = pictures_.first(1);
   const Date begins = next.empty() ? on_air : std::min(on_air, next.front().stamp.arrival);
@@ -155,12 +188,28 @@ Layout Cutter::plan(const Order& order, BlockIndex block, const Cursor& from) {
     for (const Picture& picture : pictures_.first(wanted)) stamps.push_back(picture.stamp);
     Layout layout = lay_out(timeline, block, from, stamps, order.format().keeps_pictures());
     if (!layout.ran_dry || stamps.size() < wanted || wanted == kMostForAFrame * frames) {
+      for (const Layout::Frame& frame : layout.frames) {
+        if (!frame.picture) continue;
+        layout.cursor.add_pictures(identity_of(*pictures_.first(0)[*frame.picture].coded));
+      }
       wind_sound_through(layout);
       layout.silent_track = find_silent_track(order, block, layout);
-      if (layout.silent_track) layout.cursor.set_flawed(true);
+      layout.may_skip = may_skip(layout, from);
+      if (layout.silent_track || layout.may_skip) layout.cursor.set_flawed(true);
       return layout;
     }
   }
+}
+
+// If the clock went back while this recorder had no feed, later pictures have the timestamps of
+// those that it missed. So only the title's last picture proves that it goes on from there.
+bool Cutter::may_skip(const Layout& layout, const Cursor& from) {
+  const std::optional<Date> first = arrival_of(layout);
+  if (!first || from.pictures().empty()) return false;
+  const Date since = after(*first, -PathMeter::kLongest);
+  const bool has_had_a_break =
+      std::ranges::lower_bound(breaks_, since) < std::ranges::upper_bound(breaks_, *first);
+  return has_had_a_break && !goes_on_from(from);
 }
 
 std::optional<int> Cutter::find_silent_track(const Order& order, BlockIndex block,
@@ -233,9 +282,9 @@ Cutter::Block Cutter::cut(const Order& order, BlockIndex block, const Layout& la
       made.cursor = layout.cursor;
       made.kept = way == Way::kKeep;
       made.cursor.set_missing(std::ranges::count(shown, nullptr));
-      if (way == Way::kSlate) made.cursor.set_flawed(true);
-      for (const Picture* picture : shown) {
-        if (picture != nullptr) made.cursor.add_pictures(identity_of(*picture->coded));
+      if (way == Way::kSlate) {
+        made.cursor.set_flawed(true);
+        made.cursor.clear_pictures();
       }
       decoding.wait();
       return made;

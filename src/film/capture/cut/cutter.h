@@ -19,11 +19,18 @@ class Cutter {
     bool kept = false;  // its pictures are the feed's own
   };
 
+  enum class Standing : std::uint8_t {
+    kBehind,       // it has pictures which the stored version has skipped, and all of that one's
+    kMayBeBehind,  // if the last of those is still on its way
+    kNotBehind,
+  };
+
   void add(FeedPacket packet, const Order& order);
   void add(Backlog packets, const Order& order);
   std::optional<Date> last_picture() const { return last_picture_; }  // when it came
   // By which this recorder hears the feed after the title's time. It cuts each block so much later.
   Seconds delay() const { return path_.delay(); }
+  bool knows_its_path() const { return path_.is_known(); }
 
   // The format of a recording that begins at about `from`, once enough of the feed has come to
   // tell. What came well before that is dropped.
@@ -36,6 +43,10 @@ class Cutter {
   bool awaits_feed(const Order& order, BlockIndex block, const Layout& layout, Date now) const;
   // Of the latest plan. What the feed cannot give is a still picture or the slate, and silence.
   Block cut(const Order& order, BlockIndex block, const Layout& layout);
+
+  // How the latest plan lies to the stored version of its block. `own` is the plan's cursor, and
+  // `before` was given to it.
+  Standing compare(const Cursor& own, const Cursor& stored, const Cursor& before);
 
   // The first that is left, those of the latest plan among them.
   std::optional<Stamp> next_picture();
@@ -54,11 +65,14 @@ class Cutter {
   void route_sound(const Format& format);
   void wind_to(const Order& order, BlockIndex block, const Cursor& from);
   void wind_sound_through(const Layout& layout);
+  bool goes_on_from(const Cursor& before) const;
+  bool may_skip(const Layout& layout, const Cursor& from);
   std::optional<int> find_silent_track(const Order& order, BlockIndex block, const Layout& layout);
 
   PictureReel pictures_;
   PathMeter path_;
   std::optional<Date> last_picture_;
+  std::deque<Date> breaks_;       // in its hearing of the pictures
   Backlog unrouted_;              // sound
   std::deque<SoundReel> sounds_;  // one for each track
   std::optional<Unrecorded> unrecorded_;

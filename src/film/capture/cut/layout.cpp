@@ -66,6 +66,7 @@ Layout lay_out(const Timeline& timeline, BlockIndex block, const Cursor& from,
   cursor.set_blank(true);
   cursor.set_missing(timeline.frames_per_block);
   cursor.clear_pictures();
+  cursor.clear_is_behind();
   cursor.clear_missing_so_far();
   cursor.clear_gaps_until();
   const Ticks step = to_ticks(timeline.time_of(1));

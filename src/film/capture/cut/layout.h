@@ -42,6 +42,7 @@ struct Layout {
   Cursor cursor;                    // where it leaves off
   bool ran_dry = false;             // so pictures that have yet to come would change it
   std::optional<int> silent_track;  // the first that lacks the sound of one of the pictures
+  bool may_skip = false;            // some of the feed, though it goes on by the clock
   BlockIndex blank_until = 0;       // if it is blank, so are all the blocks before this one
 };
 

@@ -1,5 +1,9 @@
 #include "film/capture/cut/path_meter.h"
 
+extern "C" {
+#include <libavutil/avutil.h>
+}
+
 namespace kvod::capture {
 namespace {
 
@@ -10,8 +14,10 @@ constexpr std::size_t kMostHeard = 100'000;  // which is more than a backlog hol
 
 }  // namespace
 
-void PathMeter::note_heard(std::uint64_t picture, Date arrival, Date listening_since) {
-  heard_.push_back({picture, arrival, listening_since});
+void PathMeter::note_heard(std::uint64_t picture, const Stamp& stamp) {
+  heard_.push_back({picture, stamp.arrival, stamp.reception.listening_since});
+  if (stamp.pts != AV_NOPTS_VALUE) latest_heard_ = stamp;
+  compare_clocks();
   if (heard_.size() > kMostHeard) heard_.pop_front();
   const auto found = std::ranges::find(recorded_, picture, &Dated::picture);
   if (found == recorded_.end()) return;
@@ -22,7 +28,8 @@ void PathMeter::note_heard(std::uint64_t picture, Date arrival, Date listening_s
 void PathMeter::note_recorded(const Timeline& timeline, const Cursor& cursor) {
   const auto& pictures = cursor.pictures();
   if (pictures.empty() || std::exchange(last_recorded_, pictures[0]) == pictures[0]) return;
-  const Mark mark = mark_of(timeline, cursor);
+  const Mark mark = latest_recorded_.emplace(mark_of(timeline, cursor));
+  compare_clocks();
   while (!heard_.empty() && heard_.front().date < after(mark.earliest, -kLongest)) {
     heard_.pop_front();
   }
@@ -43,8 +50,29 @@ void PathMeter::note_recorded(const Timeline& timeline, const Cursor& cursor) {
 }
 
 Seconds PathMeter::delay() const {
-  const Seconds least = samples_.empty() ? 0 : std::ranges::min(samples_);
+  const Seconds least = samples_.empty() ? by_the_clock_.value_or(0) : std::ranges::min(samples_);
   return least > kLeastWorthAShift ? least : 0;
+}
+
+bool PathMeter::has_heard_since(std::uint64_t picture, Date date) const {
+  for (const Dated& one : heard_) {
+    if (one.date > after(date, kLongest)) break;
+    if (one.picture == picture && one.date >= date) return true;
+  }
+  return false;
+}
+
+// A recorder that has been listening, and hears pictures from before the title's latest, is on a
+// longer path. It would otherwise take them for a jump of the clock, and put them in the title.
+void PathMeter::compare_clocks() {
+  if (!samples_.empty() || !latest_heard_ || !latest_recorded_) return;
+  const Date aired = latest_recorded_->aired;
+  const Seconds to_come = seconds_of(ticks_between(latest_heard_->pts, latest_recorded_->pts));
+  const Seconds delay = to_seconds(latest_heard_->arrival - aired) + to_come;
+  if (to_come > 0 && delay > kLeastWorthAShift && delay <= kLongest &&
+      latest_heard_->reception.listening_since < after(aired, -kLeastWorthAShift)) {
+    by_the_clock_ = delay;
+  }
 }
 
 // One that was not listening the first time would take a film that is sent again for a late one.

@@ -43,6 +43,7 @@ const std::deque<Picture>& PictureReel::first(std::size_t count) {
 void PictureReel::drop_while(const std::function<bool(const Picture&)>& is_past) {
   while (!first(1).empty() && is_past(decoded_.front())) {
     last_dropped_ = decoded_.front().stamp;
+    last_dropped_packet_ = decoded_.front().coded;
     decoded_.pop_front();
   }
 }

@@ -19,6 +19,8 @@ class PictureReel {
   // That picture has been recorded, and so have all before it. This recorder may never have had it.
   void drop_through(const Mark& mark);
 
+  const AVPacket* last_dropped() const { return last_dropped_packet_.get(); }  // or null
+
   // Those that are not decoded yet, and those of the present group of pictures that are.
   std::vector<FeedPacket> coded() const;
   // What the latest pictures' own headers say. Its numerator is 0 if they say nothing.
@@ -53,6 +55,7 @@ class PictureReel {
   std::deque<Sent> sent_;      // all that the next pictures may refer to
   std::int64_t last_key_ = 0;  // the number of that packet
   std::optional<Stamp> last_dropped_;
+  std::shared_ptr<const AVPacket> last_dropped_packet_;
   AVRational declared_rate_{0, 1};
   std::int64_t packets_ = 0;
   std::int64_t since_key_ = 0;
