@@ -4,7 +4,7 @@
 
 A model tried kvod as an operator would. Billing, the guide app and the catalog team all needed a shell and the cluster's key, which was its first reason not to launch.
 
-**The API is not a feature yet.** It lacks its cursor over records and its entry in the cluster file, so no command starts it. `tests/api/main.cpp` does, for the tests.
+**The API is not a feature yet.** It lacks its cursor over records, refunds, the closing of a session, and its entry in the cluster file. So no command starts it. `tests/api/main.cpp` does, for the tests.
 
 ## Decisions
 
@@ -42,3 +42,8 @@ It must give every version of a finished record once, however late, through pack
 | A date in each record | A write may commit any time after it was dated, and a reader would scan every hour that might have changed |
 | A copy of each version in a log | It doubles the largest part of the store, and `forget` must rewrite the log |
 | A mark beside each record that a node creates or corrects, which the guards turn into numbered references in a log for each slice | The best so far. A `lost` record is made by silence and not by a write, so the marks of open sessions must be looked at again. Earlier versions stay in the record. A restore begins a new log, and old cursors get 410 |
+
+## Refunds and closing a session, on paper
+
+A refund fits `Orders` as a dated decision for each film's id, which `check_rights` reads. It then reaches nodes, backups and a new store as a block does. It must not share the block's date, or a refund in a restored store would outrank a block that only the nodes remember.
+Closing a session can mark its seat as displaced, which nodes already obey. The viewer would then be told of another screen, which is untrue, so it needs a state of its own.
