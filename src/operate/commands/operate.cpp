@@ -12,7 +12,9 @@
 #include "operate/upkeep/doctor.h"
 #include "operate/upkeep/drain.h"
 #include "operate/upkeep/survey.h"
+#include "service/store/backup/whole_groups.h"
 #include "service/store/member/replace.h"
+#include "service/store/moves/rebalance.h"
 
 namespace kvod::upkeep {
 NLOHMANN_JSON_SERIALIZE_ENUM(Verdict, {{Verdict::kOk, "ok"},
@@ -173,6 +175,30 @@ void add_store_replace(CLI::App& store) {
   });
 }
 
+void add_store_rebalance(CLI::App& store) {
+  const Command command(store, "rebalance", "Deal the subscribers evenly to the store's groups");
+  command.app->callback([=] {
+    const store::StoreConfig config = cluster::store_config(command.load_cluster());
+    store::Client first(config, std::chrono::seconds(10));
+    if (first.read(store::keys::kRestoring)) {
+      throw Error("a restore has not ended: run `kvod restore` again first");
+    }
+    store::require_whole_groups(config, first);
+    std::size_t moved = 0;
+    const store::Deeds deeds = store::rebalance(config, [&](const store::Transfer& transfer) {
+      moved += transfer.slices.count();
+      fmt::print(stderr, "Moved {} slices from group {} to group {}\n", transfer.slices.count(),
+                 transfer.from, transfer.to);
+    });
+    std::vector<std::size_t> shares;
+    for (const auto& [group, deed] : deeds) shares.push_back(deed.held().count());
+    command.conclude({{"moved", moved}, {"slices", shares}},
+                     fmt::format("{} of {} slices of subscribers have moved. From group 0 on, the "
+                                 "groups have {}.\n",
+                                 moved, store::keys::kSlices, fmt::join(shares, ", ")));
+  });
+}
+
 void add_doctor(CLI::App& app) {
   const Command command(app, "doctor", "Check this machine's multicast, MTU, limits and disks");
   command.app->callback([=] {
@@ -269,6 +295,7 @@ void add_operating(CLI::App& app) {
   add_drain(app);
   add_budget(app);
   add_store_replace(*app.get_subcommand("store"));
+  add_store_rebalance(*app.get_subcommand("store"));
   add_doctor(app);
   add_keys(app);
 }

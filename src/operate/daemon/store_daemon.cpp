@@ -7,6 +7,7 @@
 #include "service/store/backup/whole_groups.h"
 #include "service/store/catalog/silence_watch.h"
 #include "service/store/member/member.h"
+#include "service/store/moves/rebalance.h"
 #include "service/store/subscribers/expiry.h"
 #include "service/store/subscribers/forgetting.h"
 
@@ -31,6 +32,8 @@ void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
       [&](const std::stop_token& ended) { store::run_expiry(config, place, ended); });
   const std::jthread forgetting(
       [&](const std::stop_token& ended) { store::run_forgetting(config, ended); });
+  const std::jthread settling(
+      [&](const std::stop_token& ended) { store::run_settling(config, place, ended); });
   std::optional<store::SilenceWatch> silences;
   if (node.group == 0) silences.emplace(config);
   std::jthread marking;
