@@ -1,4 +1,8 @@
-add_executable(compaction_bench main.cpp database.cpp)
-target_link_libraries(compaction_bench store_bench_entry)
-add_executable(subscribers_bench subscribers.cpp database.cpp)
-target_link_libraries(subscribers_bench store_bench_entry)
+add_library(store_bench_database STATIC database.cpp)
+target_link_libraries(store_bench_database PUBLIC store_bench_entry)
+target_include_directories(store_bench_database PUBLIC .)
+
+add_executable(compaction_bench main.cpp)
+target_link_libraries(compaction_bench store_bench_database)
+add_executable(subscribers_bench subscribers.cpp)
+target_link_libraries(subscribers_bench store_bench_database)

@@ -208,11 +208,13 @@ void make_up_records(const Contents& contents, Packer& packer, Date now) {
 
 // Returns the number of its keys.
 std::uint64_t write_database(const std::filesystem::path& path, const Contents& contents,
-                             Date now) {
+                             const Deed& deed, Date now) {
   Pages pages(path);
   Level leaves(pages, Kind::kLeaf);
   std::uint64_t keys = 0;
-  Packer packer([&](const Entry& entry) { leaves.add(leaf(keys++, entry)); });
+  Packer packer([&](const Entry& entry) {
+    if (deed.holds_key(entry.key)) leaves.add(leaf(keys++, entry));
+  });
   make_up_positions(contents, packer, now);
   make_up_records(contents, packer, now);
   const Element bucket{
@@ -230,18 +232,27 @@ void add_options(CLI::App& app, Contents& contents) {
   app.add_flag("--loose", contents.loose, "With nothing packed yet, as just after an upgrade");
 }
 
-void start_with(RealStore& store, const Contents& contents) {
-  const std::size_t members = store.start_all().config().members.size();
-  for (std::size_t member = 0; member < members; ++member) store.kill(member);
-  const auto database = [&](std::size_t member) {
-    return store.folder(member) / "etcd/member/snap/db";
-  };
-  const std::uint64_t keys = write_database(database(0), contents, date_now());
-  for (std::size_t member = 1; member < members; ++member) {
-    std::filesystem::copy_file(database(0), database(member),
-                               std::filesystem::copy_options::overwrite_existing);
+std::uint64_t fill(RealStore& store, const Contents& contents) {
+  const std::vector<StoreConfig> groups = store.config().groups();
+  std::uint64_t keys = 0;
+  for (const StoreConfig& group : groups) {
+    Client client(group, kPatience);
+    const Deed deed = read_deed(client, group.group, groups.size());
+    for (const std::uint32_t member : group.ids) store.kill(member);
+    // The deed comes back from the log, which is applied afresh.
+    const std::filesystem::path first = store.database(group.ids.front());
+    if (deed.held().any()) keys += write_database(first, contents, deed, date_now());
+    for (const std::uint32_t member : group.ids) {
+      if (deed.held().none() || member == group.ids.front()) continue;
+      copy_file(first, store.database(member), std::filesystem::copy_options::overwrite_existing);
+    }
+    for (const std::uint32_t member : group.ids) os::sync(store.database(member));
   }
-  for (std::size_t member = 0; member < members; ++member) os::sync(database(member));
+  return keys;
+}
+
+void start_with(RealStore& store, const Contents& contents) {
+  const std::uint64_t keys = fill(store.start_all(), contents);
   const Time start = io::Loop::now();
   store.start_all(1h);
   fmt::print("{} keys; the store started in {:.0f} s\n", keys, to_seconds(io::Loop::now() - start));

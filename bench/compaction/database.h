@@ -18,8 +18,9 @@ struct Contents {
 
 void add_options(CLI::App& app, Contents& contents);
 
-// Starts the store on a database that is written for it. Sending 25 million positions through etcd
-// would take half an hour.
+// Kills a store that has only just begun, and writes each group's database for it. Sending 25
+// million positions through etcd would take half an hour. Returns the number of keys.
+std::uint64_t fill(RealStore& store, const Contents& contents);
 void start_with(RealStore& store, const Contents& contents);
 
 double resident_gb(const RealStore& store);  // of the first member

@@ -11,7 +11,7 @@ class Savers::Box {
  public:
   Box(Savers& all, std::size_t index, Time start)
       : all_(all),
-        viewing_{SubscriberId{index + 1}, TitleId{1}},
+        viewing_{SubscriberId{all.size_.first_box + index + 1}, TitleId{1}},
         home_(index),
         timer_(all.loop_, [this](Time now) { ask(now); }) {
     timer_.set(start);
@@ -148,8 +148,11 @@ auto Savers::on_loop(Task task) {
   return result.get();
 }
 
-void Savers::await_reboots() {
+void Savers::reboot_all() {
   on_loop([this] { std::ranges::for_each(boxes_, &Box::reboot_soon); });
+}
+
+void Savers::await_rebooted() {
   await([this] {
     return on_loop([this] { return std::ranges::all_of(boxes_, &Box::has_rebooted); });
   });

@@ -23,6 +23,7 @@ class Savers {
     // If set, boxes come over this time, and repeat as real ones do: backing off, twice through
     // their own node, and then through its peer and their own in turn.
     std::optional<Duration> evening;
+    std::size_t first_box = 0;  // so that several can share a store
     bool reports = false;  // each session is reported as often as a node does it, and at its end
   };
   struct Tally {
@@ -36,7 +37,12 @@ class Savers {
   ~Savers();
 
   // Blocks until every box has saved and rebooted since the call.
-  void await_reboots();
+  void await_reboots() {
+    reboot_all();
+    await_rebooted();
+  }
+  void reboot_all();
+  void await_rebooted();
   void set_pace(Duration save_every);
   Tally take_tally();  // since the last call
 
