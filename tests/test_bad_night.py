@@ -46,7 +46,7 @@ def test_a_cold_start_with_one_member_off(machines, tmp_path):
     await_more_film(tmp_path / "2.ts")
     said = machines.kvod("status", expect=1).stdout
     assert said.count("waits with a sound log") == 2
-    assert "start it at the same address with an empty folder" in said
+    assert "`kvod store --id 2` at the same address with an empty folder" in said
 
     since = len(viewer.notices)
     shutil.rmtree(machines.folder / "store-2")

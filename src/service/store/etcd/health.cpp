@@ -42,17 +42,20 @@ MemberHealth probe(const StoreConfig& config, Address member, Duration patience)
 }
 
 // Its folder may be emptied only while no other copy is missing.
-std::string advice_for_the_absent(const std::vector<MemberHealth>& members) {
+std::string advice_for_the_absent(const std::vector<MemberHealth>& members, std::size_t index) {
   const auto waiting_with_logs = std::ranges::count_if(members, [](const MemberHealth& member) {
     return member.guard && !member.answers && member.guard->log_entries > 0;
   });
   if (waiting_with_logs == 0 || std::ranges::any_of(members, &MemberHealth::answers)) return "down";
+  const std::string advice =
+      "down, and the store waits for it, as it may hold the only copy of a save. Start it";
+  if (waiting_with_logs + 1 < std::ssize(members)) return advice + ", with its disk";
   return fmt::format(
-      "down, and the store waits for it, as it may hold the only copy of a save. Start it{}",
-      waiting_with_logs + 1 < std::ssize(members)
-          ? ", with its disk"
-          : "; if its disk or machine is lost for good, start it at the same address with an empty "
-            "folder, or move it with `kvod store replace`");
+      "{}. If its disk or machine is lost for good, run `kvod store --id {}` at the same address "
+      "with an empty folder, or first move it with `kvod store replace`. That loses nothing, "
+      "unless another member's disk has been put back too: saves that only those two had are then "
+      "lost",
+      advice, members[index].number);
 }
 
 std::string why_not_serving(const MemberHealth& member, const GuardReport& guard) {
@@ -182,7 +185,7 @@ std::optional<std::size_t> find_leader(const StoreConfig& config) {
 
 Troubles troubles_of(const std::vector<MemberHealth>& members, std::size_t index) {
   const MemberHealth& member = members[index];
-  if (!member.guard) return {{"member_down", advice_for_the_absent(members)}};
+  if (!member.guard) return {{"member_down", advice_for_the_absent(members, index)}};
   return joined({troubles_of_its_disk(member), troubles_in_serving(members, index)});
 }
 

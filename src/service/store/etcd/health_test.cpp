@@ -44,6 +44,8 @@ TEST(Health, AdvisesAnEmptyFolderOnlyWhileBothOthersHaveTheirLogs) {
   const MemberHealth with_log{.guard = GuardReport{.waits_for = "a member", .log_entries = 9}};
   const MemberHealth emptied{.guard = GuardReport{.waits_for = "a member"}};
   EXPECT_THAT(said_of_first({off, with_log, with_log}), HasSubstr("empty folder"));
+  EXPECT_THAT(said_of_first({{.number = 6}, with_log, with_log}),
+              testing::AllOf(HasSubstr("`kvod store --id 6`"), HasSubstr("are then lost")));
   EXPECT_THAT(said_of_first({off, with_log, emptied}), HasSubstr("with its disk"));
   EXPECT_THAT(said_of_first({off, off, with_log}), Not(HasSubstr("empty folder")));
   EXPECT_EQ(said_of_first({off, serving(), serving()}), "down");

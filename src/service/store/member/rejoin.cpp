@@ -92,7 +92,9 @@ Move next_move(const Roll& roll, std::size_t self, bool rejoining_failed) {
   if (std::ranges::all_of(roll, &std::optional<Standing>::has_value)) {
     return {.reason = "the other members have no quorum yet"};
   }
-  return {.reason = "a member cannot be reached, and may hold the only copy of a write"};
+  return {.reason =
+              "a member cannot be reached, and may hold the only copy of a write (if it is lost "
+              "for good, `kvod status` says what to run)"};
 }
 
 bool both_others_run(const Roll& roll, std::size_t self) {
