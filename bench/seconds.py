@@ -29,7 +29,8 @@ def read_nodes(out: Path, figures: BySecond, events: BySecond) -> None:
     origin = origin_of(out)
     for log in (out / LOGS).glob("*.usage.jsonl"):
         role = log.name.partition("-")[0]
-        for line in map(json.loads, log.read_text().splitlines()):
+        # A node that was killed may not have ended its last line.
+        for line in map(json.loads, log.read_text().split("\n")[:-1]):
             second = line["unix_s"] - origin
             figures[second].update(line["state"], buffer_s=line["buffer_s"])
             figures[second][f"{role} repair_mb"] += line["payload_bytes"]["repair"] / 1e6

@@ -205,6 +205,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Seventy thousand boxes on one machine](seventy-thousand-on-one-machine.md)
 - [What broke on the way to a thousand machines](going-up-in-steps.md)
 - [Two questions for separate machines](a-million-homes-on-separate-machines.md)
+- [Where the time goes](where-the-time-goes.md), and [by machine](where-the-time-goes-by-machine.md)
 - [Friday on real processes again](friday-on-real-processes.md)
 
 ## Testing
