@@ -20,6 +20,7 @@ import os
 import shutil
 import subprocess
 import time
+import tomllib
 
 import pytest
 
@@ -164,6 +165,28 @@ def test_a_cluster_of_the_fourth_release_goes_on(tmp_path, positions_from):
         assert json.loads(cluster.kvod("records").stdout).items() >= json.loads(
             facts["records"]).items()
         assert cluster.json("subscriber", "show", 2)["blocked"]
+        assert_resumes_as_before(cluster, facts, tmp_path)
+
+
+@pytest.mark.parametrize("sample, positions_from", [(SAMPLE, "backup"), (FOURTH_SAMPLE, "members")],
+                         ids=["first", "fourth"])
+def test_what_a_release_stored_goes_on_in_four_groups(tmp_path, sample, positions_from):
+    facts = unpack(sample, tmp_path, positions_from)
+    file = tmp_path / "cluster.toml"
+    host = tomllib.loads(file.read_text())["store"][0]["address"].split(":")[0]
+    file.write_text(file.read_text() + "".join(
+        f'\n[[store]]\nid = {2 + group}\ngroup = {group}\naddress = "{host}:{7400 + 3 * group}"\n'
+        for group in range(1, 5)))
+    with Cluster(tmp_path) as cluster:
+        if positions_from == "backup":
+            assert cluster.json("restore", tmp_path / "backup") == facts["backup"]
+        cluster.kvod("store", "rebalance")
+        cluster.wait_until_healthy()
+        shares = [group["slices"] for group in cluster.json("status")["store_groups"]]
+        assert shares == [0, 64, 64, 64, 64]
+        assert cluster.json("backup", tmp_path / "new.backup") == facts["backup"]
+        if "token" in facts:
+            cluster.environment["KVOD_TOKEN"] = facts["token"]
         assert_resumes_as_before(cluster, facts, tmp_path)
 
 
