@@ -221,6 +221,22 @@ TEST_F(LostGroup, MayGoOnWithoutItsPlacesButTheirBackupIsNotReplaced) {
   EXPECT_LT(back_up(store_.real.config(), store_.real.scratch("new")).positions, kSubscribers);
 }
 
+TEST(Groups, AUsedStoreServesOnWhileGroupsThatAreListedHaveYetToStart) {
+  RealStore store(1, 3);
+  store.start(0);
+  constexpr SubscriberId kAnn{7};
+  Client(store.config(), kPatience)
+      .commit({put(keys::of(Viewing{kAnn, kFilm}), encode(viewing_at(5)))});
+  Node node(store.config());
+  EXPECT_EQ(node.resume(kAnn), 5);
+  Subscribers(store.config()).block(kAnn);
+  run_until(node.loop, [&] { return node.store.stop_list().blocks(kAnn); });
+
+  rebalance(store.start_all().config());
+  EXPECT_EQ(node.resume(kAnn), 5);
+  EXPECT_TRUE(node.store.stop_list().blocks(kAnn));
+}
+
 TEST(Groups, ACrowdIsPresentInEachAndLeavesNothingInAny) {
   Split store(3);
   {

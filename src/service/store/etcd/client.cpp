@@ -1,5 +1,7 @@
 #include "service/store/etcd/client.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <random>
 
@@ -357,10 +359,21 @@ void Client::watch(std::string_view prefix, WatchCursor& cursor,
   }
 }
 
-Deed read_deed(Client& client, std::uint32_t group, std::size_t groups) try {
-  return decode_deed(client.read(kDeedKey).value_or(Entry{}).value, group, groups);
-} catch (const Moved& moved) {
-  return decode_deed(moved.deed.stored, group, groups);
+// No group has a deed until all have started. A group 0 that has places and no deed was not made
+// anew, so it goes on as the only one, and listing more groups stops no save.
+Deed read_deed(Client& client, std::uint32_t group, std::size_t groups) {
+  const absl::Cleanup hold_again = [&client, held = client.deed()] { client.hold(held); };
+  client.hold(std::nullopt);
+  const std::string stored = client.read(kDeedKey).value_or(Entry{}).value;
+  const auto has_any_under = [&](std::string_view prefix) {
+    Json range = keys_under(prefix);
+    range.update({{"limit", 1}, {"keys_only", true}});
+    return found(client.look_up({get(range)}).at(0)).has_value();
+  };
+  // etcd walks a whole range, so a large store is asked only for one slice.
+  const bool was_alone = stored.empty() && group == 0 && groups > 1 &&
+                         (has_any_under(keys::slice(0)) || has_any_under(keys::kViewings));
+  return decode_deed(stored, group, was_alone ? 1 : groups);
 }
 
 }  // namespace kvod::store
