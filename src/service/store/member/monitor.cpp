@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/core/random.h"
+#include "base/os/durable.h"
 #include "base/os/entropy.h"
 #include "service/store/etcd/health.h"
 #include "service/store/etcd/requests.h"
@@ -22,6 +23,9 @@ constexpr Duration kRest = 5s;
 // A member applies no writes while it hashes its database. So audits are rare in a large store, and
 // each member has its own pace, lest all three hash at once.
 constexpr Seconds kBetweenAuditsForEachByte = 5e-6;
+// The members take turns by the date to shrink their files, with such a gap between two turns.
+constexpr std::chrono::seconds kTurnToShrink{15};
+constexpr Duration kTimeToShrink = 1h;
 constexpr int kBetweenDoubtsInAudits = 4;
 
 }  // namespace
@@ -127,6 +131,27 @@ void Monitor::look_after_compaction(Connection& etcd) {
     etcd.post("/v3/maintenance/transfer-leadership",
               Json{{"targetID", std::to_string(*successor)}}.dump(), kRest);
   }
+  give_back_spare_room(etcd, status);
+}
+
+// The new file is not known to be the old one's equal, so it counts as a copy until an audit has
+// matched it with both others. They must serve meanwhile.
+void Monitor::give_back_spare_room(Connection& etcd, const Json& status) {
+  const SpareRoom::Sizes sizes{number_in(status, "dbSize"), number_in(status, "dbSizeInUse"),
+                               folder_.room_bytes()};
+  const std::size_t turn = date_now().time_since_epoch() / kTurnToShrink;
+  const std::size_t members = config_.members.size();
+  if (!spare_room_.is_to_be_given_back(Clock::now(), sizes) || turn % (2 * members) != 2 * self_ ||
+      compactions_.is_under_way() ||
+      !std::ranges::all_of(probe_members(config_.current()), &MemberHealth::serves)) {
+    return;
+  }
+  spdlog::info("store: shrinking the database from {} MB to about {} MB", sizes.file / 1'000'000,
+               sizes.in_use / 1'000'000);
+  spare_room_.wait_afresh();
+  declare(Data::kUnchecked);
+  etcd.post("/v3/maintenance/defragment", "{}", kTimeToShrink);
+  os::sync(folder_.database_file().parent_path());  // etcd does not sync the new name
 }
 
 }  // namespace kvod::store

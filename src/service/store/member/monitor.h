@@ -4,8 +4,10 @@
 #include <thread>
 
 #include "service/store/etcd/compactions.h"
+#include "service/store/etcd/requests.h"
 #include "service/store/member/leadership.h"
 #include "service/store/member/roll_call.h"
+#include "service/store/member/spare_room.h"
 
 namespace kvod::store {
 
@@ -25,6 +27,7 @@ class Monitor {
   bool has_a_broken_tree(const std::stop_token& stop) const;
   void audit_database(const std::stop_token& stop);
   void look_after_compaction(Connection& etcd);
+  void give_back_spare_room(Connection& etcd, const Json& status);
   void declare(GuardReport::Data data);
 
   StoreConfig config_;
@@ -39,6 +42,7 @@ class Monitor {
   Time earliest_audit_;          // however much it is doubted
   Duration between_audits_ = std::chrono::seconds(5);
   Compactions compactions_;
+  SpareRoom spare_room_;
   HandOver hand_over_;
   std::atomic<bool> found_damage_;
   std::atomic<std::uint64_t> last_commit_ = 0;
