@@ -90,10 +90,17 @@ std::size_t cores_for_etcd() {
   return std::min(os::count_cores(), kMostCores);
 }
 
-pid_t spawn(const std::vector<std::string>& arguments, int output = STDOUT_FILENO) {
+// Each collection walks the whole index, and took a third of a busy member's time. Room for more
+// garbage cures most of that, but a store with tens of millions of loose keys cannot afford it.
+int garbage_percent_for(const MemberFolder& folder) {
+  constexpr std::int64_t kLargeDatabaseBytes = 1 << 30;
+  return folder.database().bytes < kLargeDatabaseBytes ? 300 : 100;
+}
+
+pid_t spawn(const std::vector<std::string>& arguments, const std::vector<std::string>& settings,
+            int output = STDOUT_FILENO) {
   const std::vector<char*> argv = os::argv_of(arguments);
   // Nothing is inherited, as ETCD_* and proxy variables would change what it does.
-  const std::vector<std::string> settings{fmt::format("GOMAXPROCS={}", cores_for_etcd())};
   const std::vector<char*> environment = os::argv_of(settings);
 
   const int log = os::log_descriptor(etcd_line_logger());
@@ -118,7 +125,9 @@ std::string url(Address address) { return "https://" + address.to_string(); }
 
 EtcdProcess::EtcdProcess(const StoreConfig& config, std::size_t index, const MemberFolder& folder,
                          std::optional<std::uint64_t> founding)
-    : pid_(spawn(command_line(config, index, folder, founding))) {}
+    : pid_(spawn(command_line(config, index, folder, founding),
+                 {fmt::format("GOMAXPROCS={}", cores_for_etcd()),
+                  fmt::format("GOGC={}", garbage_percent_for(folder))})) {}
 
 EtcdProcess::~EtcdProcess() {
   while (!stop()) {
@@ -147,7 +156,7 @@ bool EtcdProcess::failed() const { return status_ && WIFEXITED(*status_); }
 void check_etcd_version() {
   std::string said(256, '\0');
   os::Pipe output = os::make_pipe();
-  const pid_t child = spawn({"etcd", "--version"}, output.write_end.get());
+  const pid_t child = spawn({"etcd", "--version"}, {}, output.write_end.get());
   output.write_end = os::Descriptor();
   int status = 0;
   waitpid(child, &status, 0);

@@ -12,6 +12,7 @@ using Clock = std::chrono::steady_clock;
 
 // etcd's cost is mostly for each round of Raft, so a node waits between batches, and longer if it
 // has many keys. All nodes send on the same ticks of the store's clock, so that they share rounds.
+// Its keys for all groups count, or each group would cost as many rounds as a lone one.
 constexpr Duration kBatchEvery = 50ms;
 constexpr Duration kBusyBatchEvery = 100ms;
 constexpr std::size_t kKeysWhenBusy = 20;
@@ -50,7 +51,9 @@ void Batcher::run(const StoreConfig& config, const std::stop_token& stop) {
   auto store = Backlog::Store::kPrompt;
   while (fill(batch, store, stop)) {
     const Time began = Clock::now();
-    const Time next = next_tick(batch.size() < kKeysWhenBusy ? kBatchEvery : kBusyBatchEvery);
+    const std::size_t groups = std::max<std::size_t>(config.count_groups(), 2) - 1;  // for viewers
+    const Time next =
+        next_tick(batch.size() * groups < kKeysWhenBusy ? kBatchEvery : kBusyBatchEvery, groups);
     const bool full = batch.size() == Backlog::kBatchKeys;
     try {
       commit(client, writer, batch);
@@ -97,10 +100,12 @@ void Batcher::give_back_unserved(const Deed& deed, BatchWriter::Batch& batch) {
   }
 }
 
-Time Batcher::next_tick(Duration period) const {
+// Each group has its own part of the period, as their members may share machines.
+Time Batcher::next_tick(Duration period, std::size_t groups) const {
   const Time now = Clock::now();
   const Duration date = clock_.date(now).value_or(Date{}).time_since_epoch();
-  return now + period - date % period;
+  const Duration shift = kBusyBatchEvery * group_ / static_cast<std::int64_t>(groups);
+  return now + period - (date + shift) % period;
 }
 
 // Waits until there is work, and returns false when it is time to stop.

@@ -31,7 +31,7 @@ class Batcher {
   void run(const StoreConfig& config, const std::stop_token& stop);
   void commit(Client& client, BatchWriter& writer, BatchWriter::Batch& batch);
   void give_back_unserved(const Deed& deed, BatchWriter::Batch& batch);
-  Time next_tick(Duration period) const;
+  Time next_tick(Duration period, std::size_t groups) const;
   bool fill(BatchWriter::Batch& batch, Backlog::Store store, const std::stop_token& stop);
   void deliver(std::vector<BatchWriter::Answer> answers);
   void abandon(BatchWriter::Batch& batch);
