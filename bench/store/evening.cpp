@@ -6,6 +6,8 @@
 #include "database.h"
 #include "machines.h"
 #include "service/store/etcd/client.h"
+#include "service/store/format/keys.h"
+#include "service/store/format/values.h"
 #include "service/store/moves/rebalance.h"
 
 namespace kvod::store {
@@ -40,8 +42,12 @@ class Bench {
       : evening_(evening),
         save_every_(size.save_every),
         machines_(evening.groups == 1 ? 1 : evening.groups + 1, evening.cores_each) {
-    machines_.start_all();
-    rebalance(config());
+    if (std::ranges::count(evening.phases, "split") > 0) {
+      start_undealt();
+    } else {
+      machines_.start_all();
+      rebalance(config());
+    }
     if (evening.cold_keys > 0) {
       fill(machines_.store(),
            {.subscribers = kHomes, .positions = evening.cold_keys, .days = 0, .loose = true});
@@ -55,8 +61,8 @@ class Bench {
       savers_.emplace_back(config(), size);
     }
     last_measured_ = io::Loop::now();
-    fmt::print("{:9} {:>7} {:>9} {:>16} {:>16} {:>5} {:>6} {:>9}\n", "", "saves/s", "reports/s",
-               "save p50 p99 max", "resume, in ms", "cores", "db MB", "elections");
+    fmt::print("{:9} {:>4} {:>7} {:>9} {:>16} {:>16} {:>5} {:>6} {:>9}\n", "", "s", "saves/s",
+               "reports/s", "save p50 p99 max", "resume, in ms", "cores", "db MB", "elections");
   }
 
   bool run() {
@@ -73,10 +79,20 @@ class Bench {
  private:
   const StoreConfig& config() { return machines_.store().config(); }
 
+  // The members deal out only a store that has no places.
+  void start_undealt() {
+    machines_.start_first_group();
+    Client first(config(), kPatience);
+    first.commit({put(keys::of(Viewing{}), encode(ViewingRecord{}))});
+    machines_.start_all();
+    await([&] { return read_deed(first, 0, config().count_groups()).held().all(); });
+  }
+
   void go_through(const std::string& phase) {
     set_pace(phase.starts_with('x') ? std::stod(phase.substr(1)) : 1);
     if (phase == "rest" || phase.starts_with('x')) return measure(phase, evening_.phase);
     if (phase == "compact") return measure(phase, evening_.phase, [&] { compact(); });
+    if (phase == "split") return measure(phase, 1, [&] { rebalance(config()); });
     const std::size_t machine = machines_.with_most_leaders();
     measure(phase, evening_.phase / 2, [&] {
       if (phase == "kill") machines_.kill(machine);
@@ -134,7 +150,7 @@ class Bench {
     const Seconds cpu = machines_.store().cpu_time() - cpu_before;
     const std::uint64_t terms = machines_.count_terms();
     lost_ += tally.lost;
-    fmt::print("{:9} {:7.0f} {:9.0f} {:>16} {:>16} {:5.2f} {:6} {:9}\n", name,
+    fmt::print("{:9} {:4.0f} {:7.0f} {:9.0f} {:>16} {:>16} {:5.2f} {:6} {:9}\n", name, taken,
                static_cast<double>(tally.save_waits.size()) / taken,
                static_cast<double>(tally.reports) / taken, summarize(tally.save_waits),
                summarize(tally.recall_waits), cpu / taken, machines_.database_bytes() / 1'000'000,
@@ -162,8 +178,10 @@ CLI::Option& add_options(CLI::App& app, Evening& evening) {
   app.add_option("--cores-each", evening.cores_each, "That each of those has to itself")
       ->needs(ramp);
   app.add_option("--cold-keys", evening.cold_keys, "Positions that nobody saves")->needs(ramp);
-  app.add_option("--phases", evening.phases, "Faults hit one machine; x5 is five times the load")
-      ->check(CLI::IsMember({"rest", "compact", "kill", "pause", "cut", "x2", "x3", "x4", "x5"}))
+  app.add_option("--phases", evening.phases,
+                 "Faults hit one machine, split deals out group 0, and x5 is five times the load")
+      ->check(CLI::IsMember(
+          {"rest", "compact", "kill", "pause", "cut", "split", "x2", "x3", "x4", "x5"}))
       ->needs(ramp);
   app.add_option("--phase", evening.phase, "The seconds of each")->needs(ramp);
   app.add_flag("--seconds", evening.shows_seconds, "Also give each second's p99")->needs(ramp);

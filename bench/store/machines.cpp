@@ -58,17 +58,23 @@ std::vector<std::size_t> Machines::members_of(std::size_t machine) const {
   return members;
 }
 
-void Machines::start_all() {
+void Machines::start(std::size_t groups) {
   const gid_t own = getgid();
   for (std::size_t machine = 0; machine < kMachines; ++machine) {
     os::checked(setgid(kFirstGid + machine), "take a machine's group id");
-    for (const std::size_t member : members_of(machine)) {
-      use(cores_[member / kMachines]);
-      store_.start(member);
+    for (std::size_t group = 0; group < groups; ++group) {
+      use(cores_[group]);
+      store_.start(kMachines * group + machine);
     }
   }
   os::checked(setgid(own), "take its own group id");
   use(cores_left_);
+}
+
+void Machines::start_first_group() { start(1); }
+
+void Machines::start_all() {
+  start(cores_.size());
   store_.start_all(1h);
 }
 

@@ -19,6 +19,7 @@ class Machines {
   RealStore& store() { return store_; }
 
   void start_all();
+  void start_first_group();  // and does not wait for it
   void kill(std::size_t machine);
   void pause(std::size_t machine);
   void wake(std::size_t machine);
@@ -34,6 +35,7 @@ class Machines {
     OwnNetwork();
   };
 
+  void start(std::size_t groups);
   std::vector<std::size_t> members_of(std::size_t machine) const;
 
   OwnNetwork network_;
