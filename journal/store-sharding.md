@@ -1,6 +1,6 @@
 # The store at ten times Friday, on paper
 
-Nothing here is built. Ten times Friday is 70,000 saves a second from 160 access nodes, and 2.2
+This plan has since given way to [groups](racing-the-stores.md), and was not built. Ten times Friday is 70,000 saves a second from 160 access nodes, and 2.2
 million subscribers. One store takes 7,000 a second on about a core for each member. More cores
 do not carry that ten times over, because each member applies its log on one thread, which took 0.18
 of a core in a profile near Friday's load and must also have room to drain the backlog after an outage.
