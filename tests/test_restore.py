@@ -75,6 +75,11 @@ def test_a_purge_waits_for_a_viewing_that_is_newer_than_the_restored_backup(mach
     machines.kvod("titles", "retire", "paused")
     machines.wait_until_healthy()
     assert "subscriber 31" in machines.kvod("titles", "purge", "paused", expect=1).stderr
+    servers = [node for node in STREAMING if node not in HUB]
+    for nodes, reason in (HUB, "subscriber 31"), (servers, "has run for long enough"):
+        machines.switch_off(*nodes)
+        machines.switch_on_and_wait(*nodes)
+        assert reason in machines.kvod("titles", "purge", "paused", expect=1).stderr
     player.read("0-2.ts")
 
 
@@ -92,8 +97,6 @@ def test_a_purge_waits_for_a_grant_at_a_node_that_missed_the_retirement(tmp_path
         assert "subscriber 32" in cluster.kvod("titles", "purge", "advert", expect=1).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a node that restarts forgets the grants that the store lacks")
 def test_a_purge_waits_for_a_grant_at_a_node_that_has_restarted(machines):
     machines.add_film("advert", 9)
     machines.switch_on("gateway:0")
@@ -104,8 +107,7 @@ def test_a_purge_waits_for_a_grant_at_a_node_that_has_restarted(machines):
     machines.switch_off(*HUB)
     machines.switch_on_and_wait(*HUB)
     machines.kvod("titles", "retire", "advert")
-    if "subscriber 32" not in machines.kvod("titles", "purge", "advert", expect=None).stderr:
-        pytest.fail("the title was not kept for its viewer")
+    assert "subscriber 32" in machines.kvod("titles", "purge", "advert", expect=1).stderr
 
 
 def test_posters_and_subtitles_that_no_backup_has_come_back(machines, tmp_path):

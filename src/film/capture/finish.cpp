@@ -334,6 +334,8 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
     const auto replace = [&](store::Film& film) {
       if (film.current.value != live.id) throw Error("the title was replaced meanwhile");
       film.publish(store::Edition::of(whole, 0));
+      // The live edition was listed with no date, and a purge asks how old a grant can be.
+      if (film.identity.version == 0) film.identity.set(film.identity.value);
     };
     const auto list = [&] {
       orders.amend(order.id(), [&](Order& stored) {

@@ -7,6 +7,7 @@
 #include "operate/daemon/film_library.h"
 #include "operate/daemon/member_watch.h"
 #include "operate/daemon/shell.h"
+#include "service/access/grants.h"
 #include "service/server/server.h"
 
 namespace kvod::daemon {
@@ -96,7 +97,18 @@ class ServerService final : public Service {
                          {"parked", position < from - title.timeline.block_length()},
                          {"subscribers", stream.subscribers}});
     }
-    return {{"length_s", length}, {"held", shelf_.holds(title.id)}, {"streams", streams}};
+    return {{"length_s", length},
+            {"held", shelf_.holds(title.id)},
+            {"streams", streams},
+            {"witness_for_s", to_seconds(now - started_)}};
+  }
+
+  Json open_grants(TitleId edition, Time /*now*/) const override {
+    Json grants = Json::array();
+    for (const auto& [screen, grant] : server_.open_grants(edition)) {
+      grants.push_back(store::ScreensGrant{screen, access::to_stored(grant)});
+    }
+    return grants;
   }
 
  private:
@@ -124,6 +136,7 @@ class ServerService final : public Service {
   MemberWatch members_;
   const Directory& directory_;
   mutable Time alone_since_ = kNever;
+  Time started_ = io::Loop::now();
 };
 
 }  // namespace

@@ -1,14 +1,19 @@
 #include "operate/upkeep/purge.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <thread>
 
 #include "base/core/error.h"
 #include "film/media/asset_folder.h"
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/survey.h"
+#include "operate/upkeep/unstored_grants.h"
 #include "protocol/auth/grant.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/catalog/store_dates.h"
 #include "service/store/subscribers/subscribers.h"
 
 namespace kvod::upkeep {
@@ -55,39 +60,130 @@ std::string may_come_back(SubscriberId subscriber) {
       raw(subscriber), auth::Grant::kLasts.count());
 }
 
-// Empty if the directory and the nodes know of none.
-std::string reason_to_keep(const Title& title, const Directory& directory,
-                           const std::vector<cluster::Node>& nodes,
-                           const cluster::AdminClient& admin, store::Subscribers& subscribers) {
-  const Title* successor = directory.find_by_viewings(title.viewings_id());
-  if (successor != nullptr && !successor->retired && directory.lacks_an_asset_of(*successor) &&
-      !directory.copies_of(title.id).empty()) {
-    return "the title that replaced it is lost, so its own copies are the last of the film";
+// What the directory and the running nodes know of who needs a title.
+class Witnesses {
+ public:
+  Witnesses(const cluster::Cluster& cluster, store::Catalog& catalog, const Directory& directory,
+            store::Subscribers& subscribers)
+      : store_(cluster::store_config(cluster)),
+        admin_(cluster::load_keys(cluster)),
+        catalog_(catalog),
+        directory_(directory),
+        subscribers_(subscribers),
+        access_nodes_(access_nodes_in(directory)) {
+    std::ranges::move(running_unlisted(cluster, directory), std::back_inserter(access_nodes_));
   }
-  std::size_t viewers = 0;
-  std::vector<store::ScreensGrant> held;
-  // A node that is cut from the store may know it by an earlier name.
-  for (const TitleId asset : title.assets_of_edition()) {
-    const std::string id = media::to_hex(asset);
-    for (const Json& answer : ask_all(nodes, [&](const cluster::Node& node) {
-           return admin.get(node, "/title", {{"name", title.name}, {"id", id}});
-         })) {
-      if (answer.contains("trouble")) {
-        return fmt::format("cannot tell who is watching it: {}",
-                           answer["trouble"].get<std::string>());
-      }
-      viewers +=
-          std::ranges::count_if(answer.value("sessions", Json::array()),
-                                [&](const Json& session) { return session["title_id"] == id; });
-      for (const Json& grant : answer.value("open_grants", Json::array())) {
-        held.push_back(grant.get<store::ScreensGrant>());
-      }
+
+  struct Word {
+    std::string reason_to_keep;  // empty if they know of none
+    Duration lasts{};            // if the only reason is that nobody can tell
+  };
+
+  Word about(const Title& title) {
+    const Title* successor = directory_.find_by_viewings(title.viewings_id());
+    const bool has_copies = !directory_.copies_of(title.id).empty();
+    if (successor != nullptr && !successor->retired && directory_.lacks_an_asset_of(*successor) &&
+        has_copies) {
+      return {"the title that replaced it is lost, so its own copies are the last of the film"};
+    }
+    std::string reason = word_of_access_nodes(title);
+    return reason.empty() && has_copies ? word_of_servers(title) : Word{std::move(reason)};
+  }
+
+  // A doubt of a minute follows each restart of a whole cluster, so a command waits that out.
+  std::string await_reason_to_keep(const Title& title) {
+    Word word = about(title);
+    if (word.lasts == Duration() || word.lasts > store::kTimeToBegin) return word.reason_to_keep;
+    spdlog::warn("waiting for {:.0f} s: {}", to_seconds(word.lasts), word.reason_to_keep);
+    std::this_thread::sleep_for(word.lasts + kDatesApart);
+    return about(title).reason_to_keep;
+  }
+
+ private:
+  static constexpr Duration kDatesApart = std::chrono::seconds(1);  // of two readings
+
+  // A node that is cut from the store may know the title by an earlier name.
+  std::vector<Json> ask(const std::vector<cluster::Node>& nodes, const Title& title,
+                        TitleId asset) const {
+    return ask_all(nodes, [&](const cluster::Node& node) {
+      return admin_.get(node, "/title", {{"name", title.name}, {"id", media::to_hex(asset)}});
+    });
+  }
+
+  static void collect_grants(const Json& answer, std::vector<store::ScreensGrant>& held) {
+    for (const Json& grant : answer.value("open_grants", Json::array())) {
+      held.push_back(grant.get<store::ScreensGrant>());
     }
   }
-  if (viewers > 0) return fmt::format("viewers are still watching it ({})", viewers);
-  const std::optional<SubscriberId> absent = subscribers.find_viewer_among(held, title);
-  return absent ? may_come_back(*absent) : "";
-}
+
+  std::string word_of_access_nodes(const Title& title) {
+    std::size_t viewers = 0;
+    std::vector<store::ScreensGrant> held;
+    for (const TitleId asset : title.assets_of_edition()) {
+      const std::string id = media::to_hex(asset);
+      for (const Json& answer : ask(access_nodes_, title, asset)) {
+        if (answer.contains("trouble")) {
+          return fmt::format("cannot tell who is watching it: {}",
+                             answer["trouble"].get<std::string>());
+        }
+        viewers +=
+            std::ranges::count_if(answer.value("sessions", Json::array()),
+                                  [&](const Json& session) { return session["title_id"] == id; });
+        collect_grants(answer, held);
+      }
+    }
+    if (viewers > 0) return fmt::format("viewers are still watching it ({})", viewers);
+    const std::optional<SubscriberId> absent = subscribers_.find_viewer_among(held, title);
+    return absent ? may_come_back(*absent) : "";
+  }
+
+  // Or an earlier date.
+  store::Date first_listed(const Title& title) {
+    if (const auto on_air = title.timeline.extent.live_since) return *on_air;
+    const std::optional<store::Film> film = catalog_.find_film(title.film_key());
+    return store::Date(std::chrono::milliseconds(film ? film->identity.version : 0));
+  }
+
+  // An access node that has restarted or stopped names none of its grants, but the title's servers
+  // have witnessed each admission.
+  Word word_of_servers(const Title& title) {
+    const auto [now, remade] = store::read_store_dates(store_);
+    const UnstoredGrants unstored{.now = now,
+                                  .store_made = remade.value_or(store::Date{}),
+                                  .listed = first_listed(title),
+                                  .retired = title.retired ? store::Date(title.retired_at) : now};
+    std::vector<cluster::Node> servers;
+    for (const ServerId id : directory_.holders(title.id)) {
+      if (const auto listed = directory_.servers.find(id); listed != directory_.servers.end()) {
+        servers.push_back({.name = {cluster::Role::kServer, raw(id)}, .address = listed->second});
+      }
+    }
+    std::vector<store::ScreensGrant> held;
+    Duration longest_memory{};
+    for (const Json& answer : ask(servers, title, title.id)) {
+      collect_grants(answer, held);
+      longest_memory = std::max(longest_memory, to_duration(answer.value("witness_for_s", 0.0)));
+    }
+    std::erase_if(held, [&](const auto& one) { return !unstored.may_include(one.grant); });
+    if (const auto absent = subscribers_.find_viewer_among(held, title)) {
+      return {may_come_back(*absent)};
+    }
+    const std::optional<store::Date> until = unstored.in_doubt_until(longest_memory);
+    if (!until) return {};
+    return {fmt::format("none of its servers has run for long enough to know who was admitted to "
+                        "it, and such a "
+                        "viewer may come back for another {} min",
+                        std::chrono::ceil<std::chrono::minutes>(*until - now).count()),
+            *until - now};
+  }
+
+  store::StoreConfig store_;
+  const cluster::AdminClient admin_;
+  store::Catalog& catalog_;
+  const Directory& directory_;
+  store::Subscribers& subscribers_;
+  std::vector<cluster::Node> access_nodes_;
+};
 
 }  // namespace
 
@@ -114,13 +210,12 @@ std::vector<const Title*> find_retired_by(const Directory& directory,
 }
 
 bool NeedOfTitles::is_still_needed(const Title& title) {
-  const Directory directory = store::Catalog(cluster::store_config(cluster_)).read();
-  std::vector<cluster::Node> nodes = access_nodes_in(directory);
-  std::ranges::move(running_unlisted(cluster_, directory), std::back_inserter(nodes));
-  const cluster::AdminClient admin(cluster::load_keys(cluster_));
+  store::Catalog catalog(cluster::store_config(cluster_));
+  const Directory directory = catalog.read();
   std::erase_if(viewers_, [&](const auto& each) { return directory.find(each.first) == nullptr; });
   store::Subscribers subscribers(cluster::store_config(cluster_));
-  if (!reason_to_keep(title, directory, nodes, admin, subscribers).empty()) return true;
+  Witnesses witnesses(cluster_, catalog, directory, subscribers);
+  if (!witnesses.about(title).reason_to_keep.empty()) return true;
   const auto found = subscribers.find_viewers({&title}, viewers_[title.id]);
   if (found.empty()) return false;
   viewers_[title.id] = found.at(title.id);
@@ -129,13 +224,10 @@ bool NeedOfTitles::is_still_needed(const Title& title) {
 
 Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& name, bool force) {
   store::Catalog catalog(cluster::store_config(cluster));
-  const cluster::AdminClient admin(cluster::load_keys(cluster));
   const Directory directory = catalog.read();
-  std::vector<cluster::Node> nodes = access_nodes_in(directory);
-  if (!force) {
-    std::ranges::move(running_unlisted(cluster, directory), std::back_inserter(nodes));
-  }
   store::Subscribers subscribers(cluster::store_config(cluster));
+  std::optional<Witnesses> witnesses;
+  if (!force) witnesses.emplace(cluster, catalog, directory, subscribers);
   Purge done;
   const auto keep = [&](const Title& title, const std::string& reason) {
     done.refusals.push_back(
@@ -143,8 +235,7 @@ Purge purge(const cluster::Cluster& cluster, const std::optional<std::string>& n
   };
   std::vector<const Title*> unwatched;
   for (const Title* title : find_retired(directory, name)) {
-    const std::string reason =
-        force ? "" : reason_to_keep(*title, directory, nodes, admin, subscribers);
+    const std::string reason = witnesses ? witnesses->await_reason_to_keep(*title) : "";
     reason.empty() ? unwatched.push_back(title) : keep(*title, reason);
   }
   std::map<TitleId, SubscriberId> absent;

@@ -218,7 +218,7 @@ std::optional<GrantEvidence> AdmissionControl::gather_evidence(Time now, const a
         return;
       }
       if (reply == Reply::kWhole && shown && !open_grants_.has_saved(screen, *shown) &&
-          has_lapsed_unplayed(*shown, found, boxes_.date(then))) {
+          has_lapsed_unplayed(*shown, found, store_.stop_list().store_made, boxes_.date(then))) {
         found = to_stored(*shown, store::SessionEnd::kQuit);
       }
     }

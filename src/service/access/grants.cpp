@@ -113,14 +113,15 @@ std::optional<Refusal> end_of(const auth::Grant& shown, const store::StoredGrant
 }
 
 bool has_lapsed_unplayed(const auth::Grant& shown, const std::optional<store::StoredGrant>& stored,
-                         store::Date date) {
+                         store::Date store_made, store::Date date) {
   // A player that restarts takes over what is left of its screen's grant, under another number.
   if (stored && stored->is_open() && stored->ends == shown.ends) return false;
   const bool is_unknown =
       !stored || (stored->viewing != shown.viewing && stored->session_began < shown.began);
   // Each return is a new session, but only one that a newcomer could have opened has a new term.
   const store::Date since = std::min(shown.began, shown.ends - auth::Grant::kLasts);
-  return is_unknown && shown.began != store::Date{} && date > since + kTimeToBegin;
+  return is_unknown && shown.began != store::Date{} && since >= store_made &&
+         date > since + kTimeToBegin;
 }
 
 Refusal grant_expired() {

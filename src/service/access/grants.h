@@ -5,13 +5,13 @@
 
 #include "protocol/auth/grant.h"
 #include "service/access/session.h"
+#include "service/store/screens_grant.h"
 #include "service/store/session_store.h"
 
 // Which grant a session that is new to a node goes on under. These functions ask nobody.
 namespace kvod::access {
 
-// A viewing that takes no film has no claim for longer.
-inline constexpr std::chrono::minutes kTimeToBegin{1};
+using store::kTimeToBegin;
 
 // All that a node has learned about the grant of a screen that wants a title.
 struct GrantEvidence {
@@ -43,9 +43,10 @@ bool is_in_force(const store::StoredGrant& grant, SubscriberId subscriber,
 std::optional<Refusal> end_of(const auth::Grant& shown, const store::StoredGrant& latest);
 
 // A viewing that plays brings its grant to the store within seconds. One that never did must not
-// outlast its token, or a screen could gather a grant for every film by reading the manifests.
+// outlast its token, or a screen could gather a grant for every film by reading the manifests. A
+// store that was made since cannot say that it never did.
 bool has_lapsed_unplayed(const auth::Grant& shown, const std::optional<store::StoredGrant>& stored,
-                         store::Date date);
+                         store::Date store_made, store::Date date);
 Refusal grant_expired();
 store::StoredGrant to_stored(const auth::Grant& grant, store::SessionEnd end = {});
 // Brings the store the grant alone.

@@ -56,6 +56,23 @@ std::optional<wire::link::ViewingReply> AdmissionRegistry::hear(Time now, Access
   return reply;
 }
 
+std::vector<std::pair<ScreenId, auth::Grant>> AdmissionRegistry::open_grants(
+    TitleId edition) const {
+  const auto date = [](std::int64_t ms) {
+    return auth::Grant::Date(std::chrono::milliseconds(ms));
+  };
+  std::vector<std::pair<ScreenId, auth::Grant>> grants;
+  for (const auto& [screen, admission] : admissions_) {
+    if (admission.title != edition || admission.closed) continue;
+    grants.emplace_back(screen, auth::Grant{.title = edition,
+                                            .opened = date(admission.opened_ms),
+                                            .ends = date(admission.ends_ms),
+                                            .session = admission.session,
+                                            .began = date(admission.began_ms)});
+  }
+  return grants;
+}
+
 void AdmissionRegistry::forget_old(Time now) {
   if (now < tidy_at_) return;
   tidy_at_ = now + kForgetEvery;

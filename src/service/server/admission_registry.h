@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
+#include <vector>
 
 #include "base/core/ids.h"
 #include "base/core/time.h"
@@ -24,6 +25,8 @@ class AdmissionRegistry {
                                                const wire::link::Viewing& viewing);
   // Any node may have taken a close, and none repeats it on a new link.
   void lose(Time now, AccessId node) { lost_at_[node] = now; }
+  // The grants for this edition whose close it has not heard. It reads every admission.
+  std::vector<std::pair<ScreenId, auth::Grant>> open_grants(TitleId edition) const;
 
  private:
   struct Admission {

@@ -35,6 +35,18 @@ TEST_F(AdmissionRegistryTest, VouchesOnlyForThatSubscriberAndTitle) {
   EXPECT_FALSE(say(Viewing::QUERY, 1, 8));
 }
 
+TEST_F(AdmissionRegistryTest, NamesTheOpenGrantsOfOneEdition) {
+  say(Viewing::ADMITTED, 1, 7, 100, 5000);
+  say(Viewing::ADMITTED, 2, 7, 101);
+  say(Viewing::CLOSED, 2, 7, 101);
+  say(Viewing::ADMITTED, 3, 7, 102);
+  say(Viewing::ADMITTED, 3, 8, 103);
+  const auto grants = registry_.open_grants(TitleId{7});
+  ASSERT_EQ(grants.size(), 1);
+  EXPECT_EQ(grants[0].first, ScreenId(SubscriberId{1}, 0));
+  EXPECT_EQ(grants[0].second.opened.time_since_epoch(), std::chrono::seconds(5));
+}
+
 TEST_F(AdmissionRegistryTest, OnlyTheNewestSessionsCloseEndsAnAdmission) {
   say(Viewing::ADMITTED, 1, 7, 100);
   say(Viewing::ADMITTED, 1, 7, 101);

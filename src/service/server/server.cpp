@@ -109,6 +109,7 @@ class Server::State final : Links::Listener, transport::Sender::Listener, sharin
     return troubles;
   }
 
+  const AdmissionRegistry& registry() const { return registry_; }
   Gauges& gauges() { return gauges_; }
   const sharing::ServerPolicy& policy() const { return policy_; }
 
@@ -302,6 +303,10 @@ Status Server::status() const { return state_->status(); }
 
 std::vector<sharing::StreamView> Server::streams_of(TitleId title, Time now) const {
   return state_->policy().streams_of(title, now);
+}
+
+std::vector<std::pair<ScreenId, auth::Grant>> Server::open_grants(TitleId edition) const {
+  return state_->registry().open_grants(edition);
 }
 
 }  // namespace kvod::server

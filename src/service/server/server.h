@@ -7,6 +7,7 @@
 #include "base/core/key_ring.h"
 #include "base/core/trouble.h"
 #include "film/media/shelf.h"
+#include "protocol/auth/grant.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/lanes.h"
 #include "service/sharing/server_policy.h"
@@ -65,6 +66,8 @@ class Server final : public wire::Endpoint {
   Status status() const;
   Troubles troubles() const;
   std::vector<sharing::StreamView> streams_of(TitleId title, Time now) const;
+  // Those whose admission it has witnessed, and whose close it has not.
+  std::vector<std::pair<ScreenId, auth::Grant>> open_grants(TitleId edition) const;
 
  private:
   class State;
