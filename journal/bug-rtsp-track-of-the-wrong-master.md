@@ -8,9 +8,12 @@
 
 **Test.** `test_an_rtsp_urls_audio_track_is_of_the_master_that_it_plays`. Both cases failed before.
 
-## Still open: the length
+## The length
 
-`DESCRIBE` gives the new master's length to a player that then goes on in the old one. The answer to its `PLAY` has the right length.
-The two kinds of player send the same `DESCRIBE`, so no one length is right. The longer of the two would be wrong for the commoner kind, which begins anew.
-With no length, both kinds would look live to a player that reads it only there. Neither was built.
-`test_rtsp_describes_the_master_that_its_player_goes_on_in` is expected to fail.
+`DESCRIBE` gave the new master's length to a player that then went on in the old one. The two kinds of player send the same `DESCRIBE`, so no one length is right, and the longer would be wrong for the commoner kind, which begins anew.
+
+It now states only what is known: `npt=0-` if the URL's grant and its name mean masters of different lengths. The answer to the `PLAY` has the length.
+A player that reads it only in the description has none for that viewing, which is the lesser harm: with too short a one it could not seek to the film's end.
+That takes a URL whose last viewing had no `TEARDOWN`, within 12 hours of a replace or rename.
+
+**Test.** `test_rtsp_describes_no_length_while_the_play_may_open_either_of_two_masters`. It replaces one that asked for the old master's length, which would be wrong for the other kind of player.

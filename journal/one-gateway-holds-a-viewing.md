@@ -86,6 +86,32 @@ These showed nothing: a holder that is frozen for 25 s and thaws, with bills che
 a pause of 25 s across a rename, retirement, protection, replace or purge; odd methods and headers of 30 KB through the relay, of which only a `TRACE` with a body lost its connection;
 duplicated tabs, bookmarks at rest after a rename or protection, and a protected film through a frozen gateway.
 
+## Rule 2's two costs, taken back
+
+**`sent_s`.** The node counted the time for which the gateway's box played, and that box runs up to 10 s ahead of its player. Each new session billed that again.
+
+| Option | Verdict |
+|---|---|
+| Keep a resting viewing's film in the cache | Some 9 MB for 10 minutes after each viewer who leaves, and no help at another gateway |
+| Cap only the sessions that another followed | The store would have to know which are a gateway's, or a modified box could lower its bill by reconnecting |
+| **For a gateway's session, the gateway's count stands** | Chosen. A node counts because a box may lie. A gateway is the operator's own, and its token proves that |
+
+So an HLS player is billed for exactly the segments that it took. The gateway counts the track of which it took most, since one that took only sound would otherwise be billed nothing.
+
+**A player with only CMCD that plays out a long buffer.** After its last segment it asks for nothing, whether its viewer stays or leaves.
+
+| Option | Verdict |
+|---|---|
+| Hold the last segment back until its buffer is short | Players give a request up after 8 or 10 s, and the end of each film would have no buffer for an outage |
+| Call it finished if little is left | No share is right for both a trailer and a feature |
+| Take a hang-up at the expected end for the end | A proxy's idle timer can fall there too, and most players do not hang up then |
+| **Let a connection that is the player's own stand for its heartbeat, from the last segment to the end** | Chosen |
+
+This is the one exception to rule 2. It gives only an estimate, as the last segment does for a player that says nothing, and keeps no session in mid-film.
+A connection is the player's own if it came by HTTP/1.1, with no forwarding header, to the port that its `Host` names, and not from a browser, which keeps the connections of closed pages.
+Two cases are still taken for a finish, as they were in 5.0.0: an app that keeps its connection after its viewer has left or paused in that last buffer, and a proxy that shows none of those signs.
+Behind a proxy that shows any, nothing tells the viewer who stays from the one who leaves, and the film stays unfinished.
+
 ## A broken invariant
 
 The gateway's workers logged any exception and went on. A viewing's own faults already end only that viewing, now also while it has no box and while RTSP encodes a lead-in.

@@ -1,6 +1,6 @@
 # Play that nobody may be watching
 
-Two cases still count for the household. A model built a cure for each, and kept neither.
+Two cases still count for the household. A model built a cure for each, and kept neither. The first was [cured later](an-act-keeps-its-date.md#a-short-break).
 
 | Case | Cure | Result | Test that is expected to fail |
 |---|---|---|---|

@@ -25,10 +25,16 @@ A seek far outside that range could be told, but not when it was made, and an ol
 
 **Play after a sleep of under 10 s.** A's laptop sleeps for 6 s while its viewer stays. B's does so while its viewer opens the film on another screen. The gateway hears the same from both: nothing, and then a picture that has not moved.
 A line that stalls for 6 s looks the same too. Taking each for an absence would freeze the household's place after every hiccup, until a key. B's outcome is that of a viewer who walks away from a screen that plays, which also counts.
+That overlooked what the store knows, and it was [cured later](an-act-keeps-its-date.md#a-short-break).
 
 **RTSP's `DESCRIBE` may give another length than the `PLAY`.** After a replace, A plays from 0 and is owed the new master, and B goes on at a time and is owed the old. Their `DESCRIBE` is the same, and comes first.
 Stock players are all like A. Describing no length would cost each of them its seek bar. The answer to the `PLAY` has the right length in both cases.
 The same holds where another film has taken the name, and the old one's viewing has ended at another gateway. Only a node can say so, and asking one means an opening, which would take the screen from a film that is playing.
+Nothing tells them apart, but a wrong length is not needed either: [the range is now left open](bug-rtsp-track-of-the-wrong-master.md#the-length).
+
+**Shaka Player by `cmaf.m3u8` shows no subtitles that are first chosen after it has buffered to the end.** This is from the source of 5.3.8. `TextEngine.appendBuffer` puts text aside until it has a timestamp offset.
+For HLS that offset comes only from the append of a video segment, and only if the text engine exists by then, which takes a chosen track. With all the video buffered, none follows. The gateway has given it the right cue.
+A playlist could make the engine exist only by having subtitles shown to all. DASH is not affected, nor is a track that is chosen earlier.
 
 ## More faults than are promised
 

@@ -236,25 +236,23 @@ def test_a_holder_that_is_cut_from_its_hub_passes_requests_to_its_successor(two_
             viewer.read(GATEWAYS[(number + 1) % 2], f"0-{number}.ts")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a viewing is dated by its admission")
-def test_an_opening_that_the_cluster_holds_up_stops_no_later_screen(two_hubs):
-    two_hubs.wait_until_healthy()
-    secret = token(two_hubs, 2, "--screen", 1, "--box")
-    url = hls_url(two_hubs, 2) + "&start=0"
-    with ThreadPoolExecutor() as pool:
-        with stopped(two_hubs, "access:0"):
-            opening = pool.submit(Fetcher, url)
-            time.sleep(8)  # screens that begin within 7 s may stop each other
-            box = Watcher(two_hubs, 2, Path(os.devnull), "--token", secret, "--node", 1,
-                          "--start", 0)
-        player = opening.result()
-    if player.status == 503:
-        pytest.skip("the opening's 15 s had run out before this machine had started the box")
-    for number in range(40):
-        player.get(f"{player.folder}/0-{number}.ts")
-        if "displaced" in str(box.notices):
-            pytest.fail("the later screen was stopped")
+def test_a_seek_that_frozen_gateways_hold_up_undoes_no_later_place(cluster):
+    def places():
+        [film] = cluster.json("subscriber", "show", 9)["positions"]
+        return film["frame"], sorted(place["frame"] for place in film["screens"])
+
+    secret = token(cluster, 9, "--screen", 1, "--box")
+    with hls_js_in_chromium(ANY_CERTIFICATE) as player:
+        with_script(cluster, player).play(cluster.public(hls_url(cluster, 9)) + "&start=10")
+        player.watch_past(13 * FPS)
+        with stopped(cluster, GATEWAYS[0]), stopped(cluster, GATEWAYS[1]):
+            player.run("video.pause(); video.currentTime = 60")
+            time.sleep(4)  # a key that is less late counts as of its arrival
+            later = Watcher(cluster, 9, Path(os.devnull), "--token", secret, "--start", 100)
+            later.await_notice("saved")
+            left_at = later.quit()
+        wait_until(lambda: any(abs(frame - 60 * FPS) < FPS for frame in places()[1]))
+        assert places()[0] == left_at
 
 
 def test_only_the_cluster_key_makes_a_peer(cluster):

@@ -334,22 +334,17 @@ def test_an_rtsp_urls_audio_track_is_of_the_master_that_it_plays(cluster, tmp_pa
             assert box.ask("PLAY", Range=f"npt={start}-") == (200 if which == dubbed else 404)
 
 
-class OtherLength(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(raises=OtherLength, strict=True, reason="only the PLAY says which is meant")
-def test_rtsp_describes_the_master_that_its_player_goes_on_in(cluster, tmp_path):
-    url = rtsp_url(cluster, 183, title="long")
+def test_rtsp_describes_no_length_while_the_play_may_open_either_of_two_masters(cluster, tmp_path):
+    urls = {subscriber: rtsp_url(cluster, subscriber, title="long") for subscriber in (183, 1183)}
     replace_under_rtsp_viewings(cluster, make_small_film(tmp_path / "long.mp4", 12),
-                                make_small_film(tmp_path / "short.mp4", 8), [url])
-    with CableBox(url) as box:
-        assert box.ask("DESCRIBE") == 200
-        described = box.body
-        assert box.ask("PLAY", Range="npt=2-") == 200
-        assert box.headers["Range"].endswith("-12.000")
-    if b"npt=0-12.000" not in described:
-        raise OtherLength
+                                make_small_film(tmp_path / "short.mp4", 8), urls.values())
+    for subscriber, start, length in (183, 2, "12.000"), (1183, 0, "8.000"):
+        with CableBox(urls[subscriber]) as box:
+            assert box.ask("DESCRIBE") == 200 and b"a=range:npt=0-\r\n" in box.body
+            assert box.ask("PLAY", Range=f"npt={start}-") == 200
+            assert box.headers["Range"].endswith(f"-{length}")
+    with CableBox(rtsp_url(cluster, 180, title="long")) as newcomer:
+        assert newcomer.ask("DESCRIBE") == 200 and b"npt=0-8.000" in newcomer.body
 
 
 def test_an_rtsp_viewer_finishes_an_ended_film_at_a_gateway_that_has_no_pass(cluster, tmp_path):

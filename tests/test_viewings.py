@@ -40,14 +40,23 @@ def test_hls_keeps_its_session_at_the_end_and_serves_nothing_without_one(cluster
     assert player.get(f"{player.folder}/0-{LAST}.ts")[0] == 403
 
 
+def test_a_player_with_only_cmcd_finishes_a_long_buffer_while_it_stays_connected(cluster):
+    player = Fetcher(hls_url(cluster, 41) + "&start=117")
+    player.read(*segments([LAST - 1, LAST]))  # so that the same requests need not wait below
+    for name in segments([LAST - 1, LAST]):
+        player.read(f"{name}?CMCD=bl%3D14000")
+    secret = token(cluster, 41)
+    wait_until(lambda: stored_place(cluster, 41) and unfinished(cluster, secret))
+    wait_until(lambda: not unfinished(cluster, secret))
+
+
 def test_an_hls_record_counts_what_was_given_and_claims_nothing_that_no_player_said(cluster):
     player = Fetcher(hls_url(cluster, 2) + "&start=48")
     player.read(*segments([50, 51, 52, LAST - 1, LAST]))
     player.connection.close()
     wait_until(lambda: not is_watching(cluster, 2))
     [record] = wait_until(lambda: records_of(cluster, 2))
-    # The box plays on for up to 10 s beyond each request.
-    assert 4.8 <= record["sent_s"] < 4.8 + 10 and record["reason"] == "lost"
+    assert record["sent_s"] == pytest.approx(4.8, abs=0.01) and record["reason"] == "lost"
     assert not {"watched_s", "stalls"} & set(record)
     wait_until(lambda: not stored_place(cluster, 2))
 

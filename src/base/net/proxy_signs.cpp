@@ -17,12 +17,16 @@ bool may_be_this_machine(std::string_view site, std::string_view own_ip) {
 }
 
 // Left to its defaults, nginx adds no header and rewrites Host, but it asks by HTTP/1.0.
-bool shows_a_proxy(bool is_http_1_0, const std::function<std::string(const char*)>& header,
-                   std::string_view own_ip) {
+bool was_forwarded(bool is_http_1_0, const std::function<std::string(const char*)>& header) {
   constexpr std::array kAdded{
       "Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP"};
-  return is_http_1_0 || !may_be_this_machine(header("Host"), own_ip) ||
+  return is_http_1_0 ||
          std::ranges::any_of(kAdded, [&](const char* name) { return !header(name).empty(); });
+}
+
+bool shows_a_proxy(bool is_http_1_0, const std::function<std::string(const char*)>& header,
+                   std::string_view own_ip) {
+  return was_forwarded(is_http_1_0, header) || !may_be_this_machine(header("Host"), own_ip);
 }
 
 }  // namespace kvod::net

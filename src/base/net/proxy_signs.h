@@ -12,6 +12,8 @@ namespace kvod::net {
 bool may_be_this_machine(std::string_view site, std::string_view own_ip);
 
 // `header` gives the value of one of the request's, or nothing.
+bool was_forwarded(bool is_http_1_0, const std::function<std::string(const char*)>& header);
+// The same, or the request names another machine.
 bool shows_a_proxy(bool is_http_1_0, const std::function<std::string(const char*)>& header,
                    std::string_view own_ip);
 

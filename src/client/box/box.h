@@ -155,6 +155,9 @@ class Box final : public wire::Endpoint {
   // Play goes on by itself after a break that the box could not see. Until a key is pressed, the
   // place counts only for this screen.
   void left_alone();
+  // The same for a break so short that the viewer has probably stayed. The place counts for the
+  // household unless another screen has played since the break began.
+  void interrupted(Time since);
   void set_keys(Keys keys);  // for the controls that follow
   // The close that follows is the viewer's own act, as one with CloseReason::kQuit always is.
   void viewer_leaves();

@@ -425,6 +425,50 @@ TEST_F(Viewing, ANewTokenWithFewerScreensTakesEffectAtOnce) {
   EXPECT_EQ(older.ending, CloseReason::kDisplaced);
 }
 
+TEST_F(Viewing, ThatTheClusterHoldsUpIsOlderThanAScreenThatBeganMeanwhile) {
+  nodes[0].stopped = true;
+  const Time asked = now;
+  Home& held_up = watch(for_a_player(0, {0, 1}));
+  run(8s);
+  const Home& later = switch_on(1, auth::Terms{1, 1}, 0, 1s);
+  nodes[0].start();
+  nodes[0].stopped = false;
+  play_for(held_up, 15s);
+  EXPECT_TRUE(plays(later));
+  EXPECT_EQ(held_up.ending, CloseReason::kDisplaced);
+  const store::SessionReport record = records().at(0);
+  EXPECT_EQ(record.screen, 0);
+  EXPECT_GE(record.name.began.time_since_epoch(), asked.time_since_epoch());
+  EXPECT_GT(record.date().time_since_epoch(), (asked + 9s).time_since_epoch());
+}
+
+TEST_F(Viewing, ExpectedToFailOfASetTopBoxThatTheClusterHoldsUpStopsNoLaterScreen) {
+  nodes[0].stopped = true;
+  switch_on(0, auth::Terms{0, 1}, 0, 8s);
+  const Home& later = switch_on(1, auth::Terms{1, 1}, 0, 1s);
+  nodes[0].start();
+  nodes[0].stopped = false;
+  run(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plays(later)), "later");
+}
+
+TEST_F(Viewing, OfAGatewayIsBilledForWhatItsPlayerTookThoughItsBoxesRanAhead) {
+  const auto take = [&](Home& player) {
+    run(500ms);
+    player.box.delivered(50);
+    play_for(player, 12s);
+    player.box.close(now, CloseReason::kSuspended);
+    run(1s);
+  };
+  Home& first = watch(for_a_player(0, {.is_gateways = true}));
+  take(first);
+  Home& second = homes.emplace_back(*this, for_a_player(1, {.is_gateways = true}));
+  second.box.reopen(now, {kFilm, first.grants.at(0)}, 50, Opening::kReconnect);
+  take(second);
+  ASSERT_EQ(records().size(), 1);
+  EXPECT_EQ(records()[0].sent(), 4s);
+}
+
 TEST_F(Viewing, ItsRecordCountsNoSecondTwiceThoughItsNodeWasCutOff) {
   for (Duration cut = 300ms; cut < 5s; cut += 400ms) {
     Home& home = switch_on(0);
@@ -549,6 +593,17 @@ TEST_F(ViewingBeforeAProtection, IsOverIfItNeverPlayed) {
 TEST_F(ViewingBeforeAProtection, IsTheOnlyKindThatLapsesUnderAGoodToken) {
   lead = -1s;
   EXPECT_TRUE(plays(come_back_after_it(open_and_never_play())));
+}
+
+TEST_F(Viewing, ThatIsOlderThanTheStoreOutlastsItsLicenceAndEveryNode) {
+  const std::string grant = play_and_close(CloseReason::kSuspended);
+  set_licensed(false);
+  wait(2min);
+  memory().viewings().clear();
+  memory().stop_list.store_made = store::Date(floor<store::Date::duration>(now.time_since_epoch()));
+  restart_all();
+  run(5s);
+  EXPECT_TRUE(plays(come_back(grant)));
 }
 
 TEST_F(Viewing, ThatIsNewerThanARestoredBackupOutlastsItsLicence) {

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRepeat = 40ms;
 constexpr Duration kSlowRepeat = 500ms;
+constexpr Duration kLongestWayBack = 2s;
 constexpr std::size_t kTriesForHome = 6;
 constexpr Duration kAfterRejection = 3s;  // for some other node to answer
 constexpr Duration kSecondOpinion = 500ms;
@@ -100,7 +101,12 @@ std::optional<Inquiry::Failure> Inquiry::advance(Time now, Uplink& uplink, const
   const std::size_t turn = std::max(++tries_, kTriesForHome) - kTriesForHome;
   uplink.send(nodes_[turn % nodes_.size()], message);
   next_ = now + std::clamp((now - began_) / 16, kRepeat, kSlowRepeat);
+  asked_for_ += next_ - now;
   return std::nullopt;
+}
+
+Duration Inquiry::held_up() const {
+  return std::max(Duration(), asked_for_ - kSlowRepeat - kLongestWayBack);
 }
 
 Refusal refusal_of(wire::RefusalCode code) {

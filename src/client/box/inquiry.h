@@ -37,6 +37,9 @@ class Inquiry {
   Time deadline() const { return std::min({next_, believe_at_, give_up_at_}); }
 
   const std::string& title() const { return title_; }
+  // For how long the cluster has surely kept the viewer waiting. It leaves out the time for which
+  // the box itself stood still, and what a slow line may have taken to bring the answer.
+  Duration held_up() const;
 
  private:
   std::string title_;
@@ -44,6 +47,7 @@ class Inquiry {
   std::vector<Address> nodes_;  // that have not rejected the box, nor answered
   Time began_;
   Time next_;
+  Duration asked_for_{};  // the waits between its questions, as they were planned
   Time give_up_at_;
   std::size_t tries_ = 0;
   std::optional<Answer> answer_;

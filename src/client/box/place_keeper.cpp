@@ -31,6 +31,12 @@ void PlaceKeeper::left_alone() {
   if (!is_reconnecting()) viewer_ = Viewer::kMayBeAway;
 }
 
+void PlaceKeeper::interrupted(Time since) {
+  if (!is_attended()) return;
+  viewer_ = Viewer::kWasPresent;
+  touched_ = std::max(touched_, since);
+}
+
 void PlaceKeeper::set_keys(Keys keys) {
   keys_ = keys;
   if (keys.are_late() && is_attended()) left_alone();

@@ -26,6 +26,7 @@ class PlaceKeeper {
   void key_pressed(Time now);
   // The box goes on by itself, and its viewer may have gone to another screen.
   void left_alone();
+  void interrupted(Time since);
   void set_keys(Keys keys);
   // From now on the owner's word counts, and not the picture.
   void name(Place place, std::optional<Time> at);
@@ -46,7 +47,7 @@ class PlaceKeeper {
  private:
   enum class Viewer : std::uint8_t {
     kPresent,
-    kWasPresent,  // at a key that came late
+    kWasPresent,  // at a key that came late, or when a short break began
     kMayBeAway,
     kReconnecting,  // and the picture has hardly moved, so there is nothing to save
   };

@@ -21,6 +21,10 @@ constexpr std::array<std::pair<wire::RefusalCode, CloseReason>, 6> kStops{
      {wire::GRANT_ENDED, CloseReason::kGrantEnded},
      {wire::NOT_ALLOWED, CloseReason::kNotAllowed}}};
 
+std::int64_t began_ms_of(const Playback::Setup& setup) {
+  return possible_date(setup.date_ms - setup.held_up / std::chrono::milliseconds(1));
+}
+
 }  // namespace
 
 Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Uplink& uplink,
@@ -37,7 +41,7 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       intake_(title_, buffer_, options.opens_blocks, options.line_kbps),
       playout_(title_.timeline, buffer_, observer, options.every_frame, options.decoder),
       keeper_(title_.timeline, options.owner_names_place, setup.opening),
-      saver_({now, setup.began_ms, options.time_asleep}, id_, setup.began_ms, title_.id,
+      saver_({now, setup.date_ms, options.time_asleep}, id_, began_ms_of(setup), title_.id,
              setup.last_save_id, uplink, observer),
       ticket_(std::move(setup.ticket)),
       entry_(!ticket_.empty() ? Entry::kReopened
@@ -46,7 +50,8 @@ Playback::Playback(Time now, Setup setup, const Options& options, Hub& hub, Upli
       reconnects_(setup.opening == Opening::kReconnect),
       only_if_open_(setup.only_if_open),
       give_up_at_(setup.give_up_at),
-      began_ms_(setup.began_ms),
+      began_ms_(began_ms_of(setup)),
+      held_up_(setup.held_up),
       now_(now) {
   opened_at_ = setup.opened_at;
   if (setup.frame) {

@@ -28,12 +28,14 @@ class Playback {
     Title title;  // with no key yet
     std::optional<FrameIndex> frame;
     Time give_up_at = kNever;  // unless it is admitted
-    std::int64_t began_ms = 0;
-    std::string ticket;  // the grant of a viewing that goes on
+    std::int64_t date_ms = 0;  // the store's, now
+    std::string ticket;        // the grant of a viewing that goes on
     bool only_if_open = false;
     Opening opening{};
     std::uint64_t last_save_id = 0;
     Time opened_at{};
+    // The session is dated this much earlier, so that it is older than a screen that began since.
+    Duration held_up{};
   };
 
   // It begins at the first node of `hub`.
@@ -52,6 +54,7 @@ class Playback {
   void key_pressed(Time now);
   void set_keys(Keys keys) { keeper_.set_keys(keys); }
   void left_alone() { keeper_.left_alone(); }
+  void interrupted(Time since) { keeper_.interrupted(since); }
   void viewer_leaves() { viewer_leaves_ = true; }
   void recall(Time now) { saver_.recall(now, keeper_.is_reconnecting()); }
   void time_recall(Time at) { saver_.time_recall(at); }
@@ -202,6 +205,7 @@ class Playback {
   Time pressed_at_{};  // or admitted
 
   std::int64_t began_ms_;
+  Duration held_up_;
   Time now_;
   std::uint32_t moves_ = 0;
   std::optional<FrameIndex> frames_delivered_;

@@ -27,7 +27,7 @@ wire::Tally Playback::tally() const {
   wire::Tally tally;
   tally.set_began_ms(began_ms_);
   tally.set_moves(moves_ + check_in_.moves());
-  tally.set_age_ms(saver_.clock().age(now_) / std::chrono::milliseconds(1));
+  tally.set_age_ms((held_up_ + saver_.clock().age(now_)) / std::chrono::milliseconds(1));
   tally.set_frames_played(frames_delivered_.value_or(playout_.frames_played()));
   if (!options_.owner_names_place) return tally;
   wire::PlayerTally& player = *tally.mutable_player();

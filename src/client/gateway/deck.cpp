@@ -23,6 +23,7 @@ struct Caller {
     }
   }
   void operator()(const Deck::Reached& reached) const { box.reached(reached.place, reached.at); }
+  void operator()(Deck::Interrupted pause) const { box.interrupted(now - pause.length); }
   void operator()(Deck::SwitchTo to) const { box.switch_to(now, to.asset); }
   void operator()(Deck::Showing showing) const { box.showing(now, showing.frame); }
   void operator()(Deck::Delivered delivered) const { box.delivered(delivered.frames); }

@@ -33,6 +33,9 @@ class Deck {
     Time at;
     bool saw_the_end = false;  // by the player's own word, so the record may say it
   };
+  struct Interrupted {
+    Duration length;  // which has just ended
+  };
   struct Showing {
     FrameIndex frame;
   };
@@ -46,8 +49,8 @@ class Deck {
   struct SwitchTo {
     TitleId asset;
   };
-  using Call = std::variant<Signal, SwitchTo, Reached, Showing, Delivered, PlayerReported,
-                            box::Keys, box::CloseReason>;
+  using Call = std::variant<Signal, SwitchTo, Reached, Interrupted, Showing, Delivered,
+                            PlayerReported, box::Keys, box::CloseReason>;
 
   static void apply(Time now, const Call& call, box::Box& box);
 

@@ -18,10 +18,14 @@ constexpr Duration kLongestLag = 2500ms;
 constexpr Duration kLongOutage = 10s;
 constexpr Duration kLongAgo = 1h;
 
+box::Keys keys_after(Duration delay) {
+  return {.late_by = delay >= kLongestLag ? delay : Duration{}};
+}
+
 }  // namespace
 
 void PlayerSession::press(settop::Press key, Duration delay) {
-  deck_.call(box::Keys{.late_by = delay >= kLongestLag ? delay : Duration{}});
+  deck_.call(keys_after(delay));
   deck_.press(key);
 }
 
@@ -62,25 +66,27 @@ void PlayerSession::suspend() {
   deck_.call(sitting_.saw_the_end ? box::CloseReason::kEnd : box::CloseReason::kSuspended);
 }
 
-void PlayerSession::key_pressed() {
+void PlayerSession::key_pressed(Duration delay) {
   sitting_.may_only_refill = false;
   if (sitting_.cut_off_for >= kLongOutage) return;
-  sitting_.is_attended = true;
+  const box::Keys keys = keys_after(delay);
+  sitting_.is_attended = !keys.are_late();
+  deck_.call(keys);
   deck_.call(Signal::kKeyPressed);
 }
 
-void PlayerSession::key_pressed_since(Time earliest) {
+void PlayerSession::key_pressed_since(Time earliest, Duration delay) {
   if (sitting_.is_undated()) sitting_.reached_at = std::max(sitting_.reached_at, earliest);
-  key_pressed();
+  key_pressed(delay);
 }
 
-void PlayerSession::sought(Time now) {
+void PlayerSession::sought(Time now, Duration delay) {
   sitting_.spares_saved = false;
   sitting_.named.reset();
   sitting_.reported.reset();
-  sitting_.reached_at = now;
+  sitting_.reached_at = now - keys_after(delay).late_by;
   sitting_.lull = Lull::kNone;
-  key_pressed();
+  key_pressed(delay);
 }
 
 // An app may show an advert after it has read the manifest, and that is no outage.
@@ -176,9 +182,9 @@ void PlayerSession::fetches() {
 }
 
 void PlayerSession::went_without_film(Duration length) {
-  if (length < kLongOutage) return;
+  if (length <= kLongestLag) return;
   sitting_.is_attended = false;
-  deck_.call(Signal::kLeftAlone);
+  deck_.call(length < kLongOutage ? Deck::Call(Deck::Interrupted{length}) : Signal::kLeftAlone);
 }
 
 void PlayerSession::lost_sight() {

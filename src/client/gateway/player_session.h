@@ -15,6 +15,7 @@ namespace kvod::gateway {
 // - A screen counts against its household only while there are fresh signs that it plays.
 // - The viewing has one grant, which only the viewer's own leaving gives up.
 // - What plays on by itself after an outage counts for this screen alone, until a key is pressed.
+//   After a short one it counts for all, unless another screen has played since.
 //
 // It stands between the box and the protocol's own Screen, and has no thread, socket or clock.
 class PlayerSession final : public settop::Screen {
@@ -49,9 +50,9 @@ class PlayerSession final : public settop::Screen {
   void suspend();                                // the player may come back
 
   // What the viewer did.
-  void key_pressed();
+  void key_pressed(Duration delay = {});
   void press(settop::Press key, Duration delay);  // for the box, after so long on its way
-  void sought(Time now);
+  void sought(Time now, Duration delay = {});
   void set_off(Time now);  // the player has asked for its first picture
   void viewer_leaves() { deck_.call(Deck::Signal::kViewerLeaves); }
   // The player starts where no viewer chose to. A later saved place stays until the player passes
@@ -66,7 +67,7 @@ class PlayerSession final : public settop::Screen {
   void takes_film();  // which a player that has come back by itself may do in a pause
   void fetches();     // the same, by a player that would do so in any pause
   // The same as `key_pressed`, for a key that may be all that a new session knows of the past.
-  void key_pressed_since(Time earliest);
+  void key_pressed_since(Time earliest, Duration delay);
   void went_without_film(Duration length);
   void lost_sight();  // another session may count what it watches until its next report
   // How long the player has just been out of touch, or 0. A key that comes then may be that old.

@@ -316,6 +316,8 @@ class HlsPlayer final : public Player, settop::BlockStore {
     viewing_->tell(now_, notice);
   }
 
+  Seconds taken() const { return segments_.start_of(next_); }  // if it has never jumped
+
   std::vector<hls::SegmentIndex> slates;
 
  private:

@@ -34,7 +34,12 @@ std::chrono::milliseconds length_of(FrameIndex frames, const Cadence& cadence) {
       std::chrono::duration<Seconds>(cadence.time_of(frames)));
 }
 
-void count_sent(store::SessionReport& report, Duration sent) {
+// A gateway's box runs ahead of its player. The gateway is the operator's own, so its count of what
+// the player took stands alone.
+void count_sent(Time now, Session& session) {
+  const std::optional<auth::Terms>& terms = session.caller.claim.terms;
+  const Duration sent = terms && terms->is_gateways ? Duration() : session.meter.sent(now);
+  store::SessionReport& report = session.report;
   report.sent_by_stay[report.presence.arrived] = floor<std::chrono::milliseconds>(sent);
 }
 
@@ -124,7 +129,7 @@ void Reporter::follow(Time now, Session& session, const wire::Want& want) const 
   take_figures(report, boxes_.date(now), session.cadence, want.tally(), want.harm());
   session.meter.hear(now, boxes_.date(boxes_.arrival()), want);
   report.presence.play = session.meter.play();
-  count_sent(report, session.meter.sent(now));
+  count_sent(now, session);
 }
 
 void Reporter::keep_up(Time now, Session& session) {

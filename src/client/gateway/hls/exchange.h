@@ -47,6 +47,7 @@ struct Request {
   Capacity capacity;
   bool in_folder = false;                // by its URL
   std::optional<FrameIndex> resumed_at;  // the same: the saved place when the viewing began
+  bool is_direct = false;                // so its connection is the player's own
   bool head_only = false;                // so the player is given no film
   std::string site;                      // the gateway's URL, as a manifest's player knows it
   std::weak_ptr<Reply> reply;            // it expires if the player hangs up
@@ -60,6 +61,7 @@ struct PageReport {
   Key key = Key::kNone;                 // that the viewer has pressed since the last report
   std::optional<std::uint32_t> stalls;  // that began since then; none if the picture has had film
   bool leaves = false;
+  Time pressed_at = kNever;  // that key, if the page knows the date
 
   bool is_heartbeat() const { return !place && key == Key::kNone && !leaves; }
 };

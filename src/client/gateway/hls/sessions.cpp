@@ -47,6 +47,9 @@ class Sessions::Session final : public settop::Screen,
   void ask(Request request, const std::shared_ptr<Channel>& channel) {
     asio::post(strand_, [self = shared_from_this(), request = std::move(request), channel] {
       self->attach(channel);
+      if (request.resource.is_of_pictures()) {
+        self->own_channel_ = request.is_direct ? channel : nullptr;
+      }
       self->wake(!request.in_folder && !request.resource.form.is_mp4());
       self->attempt([&] { self->viewing_.ask(io::Loop::now(), request); });
       self->follow_admission();
@@ -206,7 +209,7 @@ class Sessions::Session final : public settop::Screen,
     if (viewing_.has_requests()) wake(false);  // it may open again, after a refusal
     attempt(
         [&] { viewing_.hear_of_copies(io::Loop::now(), library_.is_ruined(viewing_.edition())); });
-    attempt([&] { viewing_.tick(io::Loop::now()); });
+    attempt([&] { viewing_.tick(io::Loop::now(), !own_channel_.expired()); });
     follow_admission();
     if (++quiet_ticks_ > kTicksBeforeDoubt) close_vanished_channels();
     if (viewing_.state() != Viewing::State::kGone || !leave()) keep_ticking();
@@ -231,6 +234,7 @@ class Sessions::Session final : public settop::Screen,
   PlayerSession session_;
   Viewing viewing_;
   std::vector<std::weak_ptr<Channel>> channels_;
+  std::weak_ptr<Channel> own_channel_;  // by which the player itself last asked for pictures
   int quiet_ticks_ = 0;
   std::atomic<bool> admitted_ = false;
   std::atomic<bool> held_ = false;

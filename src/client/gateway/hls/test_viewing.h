@@ -54,7 +54,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
       }
       if (!opening && !paused && !outage && film.id != unreachable) play();
       if (!store_down && std::exchange(recalling, false)) session.recall({stored});
-      viewing.tick(now);
+      viewing.tick(now, is_connected);
     }
   }
 
@@ -118,6 +118,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   Viewing viewing{6000, session, *this, cache};
   bool starved = false;
   bool seeking = false;
+  bool is_connected = false;  // with no proxy between
 
   FrameIndex stored = 0;
   std::set<BlockIndex> lost;
@@ -126,6 +127,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   bool store_down = false;
   Time refuses_until;  // each opening
   FrameIndex watched = 0;
+  FrameIndex watched_earlier = 0;  // in other sessions
   std::optional<FrameIndex> first_frame;
   bool paused = false;
   int jumps = 0;
@@ -134,6 +136,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   Place named;
   Time dated;
   bool attended = true;
+  std::optional<Time> attended_until;  // then the place counts, unless another screen has played
   int signs_of_play = 0;
   int proofs_of_play = 0;  // a mere fetch is a sign, but no proof
   std::optional<PlayerReported> figures;
@@ -171,6 +174,8 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
     opening = true;
     paused = starting = false;
     has.clear();
+    keys_ = {};
+    watched_earlier += std::exchange(watched, 0);
     first_frame = tuning.frame;
     attended = tuning.opening == box::Opening::kChosen;
   }
@@ -186,13 +191,19 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
   void call(Call call) override {
     std::visit([this](const auto& what) { obey(what); }, call);
   }
-  void obey(box::Keys /*keys*/) {}
+  void obey(box::Keys keys) { keys_ = keys; }
+  void obey(Interrupted pause) {
+    if (std::exchange(attended, false)) attended_until = now - pause.length;
+  }
   void obey(Signal signal) {
     if (signal == Signal::kDiscardFilm) has.clear();
     if (signal == Signal::kPlayerPlays || signal == Signal::kPlayerFetches) ++signs_of_play;
     if (signal == Signal::kPlayerPlays) ++proofs_of_play;
     recalling |= signal == Signal::kRecall;
-    attended = signal == Signal::kKeyPressed || (attended && signal != Signal::kLeftAlone);
+    if (signal != Signal::kKeyPressed && signal != Signal::kLeftAlone) return;
+    attended = signal == Signal::kKeyPressed;
+    attended_until.reset();
+    if (keys_.are_late()) obey(Interrupted{keys_.late_by});
   }
   void obey(const Reached& reached) {
     named = reached.place;
@@ -213,6 +224,7 @@ class HlsViewing : public ::testing::Test, Deck, settop::Screen {
     paused = true;
   }
 
+  box::Keys keys_;
   std::optional<box::CloseReason> closing_;
   std::optional<FrameIndex> seek_cut_short_;  // by a pause, so it takes effect with no film
   int tries_ = 0;                             // to start, since the last jump

@@ -47,7 +47,8 @@ void Tracker::jumped(Time now, const Request& request) {
       break;
     case Course::kUnderWay:
       picture_ = buffer_.earliest_target(segment, request.capacity);
-      session_.sought(now);
+      // A page tells of its seeks itself, with their dates. This request may have been held up.
+      if (source_ != Source::kPage) session_.sought(now);
   }
   moved_at_ = now;
   if (source_ != Source::kPage && !request.cmcd.buffered) name_estimate(picture_, false, now);
@@ -101,9 +102,12 @@ void Tracker::given_other_part() {
 
 void Tracker::hear(Time now, const PageReport& report) {
   session_.spoke(now);
-  if (report.key == PageReport::Key::kSeek) session_.sought(now);
-  constexpr std::chrono::seconds kOldestKey{10};  // report.js tells of no older one
-  if (report.key == PageReport::Key::kOther) session_.key_pressed_since(now - kOldestKey);
+  const Duration delay = now - std::min(report.pressed_at, now);
+  if (report.key == PageReport::Key::kSeek) session_.sought(now, delay);
+  constexpr Duration kOldestKey = std::chrono::seconds(10);  // report.js tells of no older one
+  if (report.key == PageReport::Key::kOther) {
+    session_.key_pressed_since(now - std::max(kOldestKey, delay), delay);
+  }
   if (!report.place) return;
   source_ = Source::kPage;
   ends_at_ = kNever;

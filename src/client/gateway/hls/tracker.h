@@ -24,6 +24,8 @@ class Tracker {
 
   void hear(Time now, const PageReport& report);
   void is_there(Time now);
+  // Whether a player with CMCD has the film's last segment, and has yet to play that far.
+  bool plays_out(Time now) const { return now < ends_at_ && ends_at_ != kNever; }
   void fell_silent() { ends_at_ = kNever; }
   void lost_sight();  // another gateway may get some of its requests
 

@@ -109,22 +109,24 @@ void Viewing::heed(Time now, const PageReport& report) {
   enter(now, State::kGone, Answer{Outcome::kForbidden, "the viewer has left; load the film again"});
 }
 
-void Viewing::tick(Time now) {
+void Viewing::tick(Time now, bool is_connected) {
   advance(now);
   if (is_admitted() && now <= heartbeat_at_.value_or(now) + kHeartbeatDue) tracker_->is_there(now);
-  const State next = state_after_silence(now);
+  const State next = state_after_silence(now, is_connected);
   if (next == state_) return;
   if (state_ == State::kServing || state_ == State::kOpening) session_.suspend();
   if (next == State::kResting) tracker_->fell_silent();
   enter(now, next);
 }
 
-Viewing::State Viewing::state_after_silence(Time now) const {
+Viewing::State Viewing::state_after_silence(Time now, bool is_connected) const {
   const bool beats = heartbeat_at_ && now <= *heartbeat_at_ + kRestsAfter;
   const bool is_silent = now >= busy_at_ + (beats ? kLongestPause : kRestsAfter);
   const bool has_saved = now >= entered_at_ + kTimeToSave;
   switch (state_) {
     case State::kServing:
+      // After its last segment, a player with no heartbeat has no other way to show that it stays.
+      if (is_connected && !heartbeat_at_ && tracker_->plays_out(now)) return state_;
       return is_silent ? State::kResting : state_;
     case State::kResting:
       return now >= entered_at_ + kLongestPause ? State::kGone : state_;
@@ -274,7 +276,8 @@ std::optional<FrameIndex> Viewing::frame_named_by(const Request& request) const 
 void Viewing::admit(Time now, FrameIndex frame) {
   enter(now, State::kServing);
   unruined_at_ = now;
-  delivered_ = 0;
+  delivered_.clear();
+  deck_.call(Deck::Delivered{0});  // or the bill would have what the box plays meanwhile
   cursors_.forget_playlists();
   segments_.emplace(title_.timeline);
   listing_.emplace(title_, kbps_, folder_, session_);

@@ -52,7 +52,8 @@ class Viewing {
   void presented(Time now, FrameIndex frame);
   void arrived(Time now, TitleId title, BlockIndex block, Cache::Ref package);
 
-  void tick(Time now);               // every second
+  // Every second. `is_connected` is whether the player keeps a connection that no proxy shares.
+  void tick(Time now, bool is_connected = false);
   void forget_if_resting(Time now);  // its screen has begun another viewing
   void give_up(Time now);            // to another gateway
 
@@ -67,7 +68,7 @@ class Viewing {
 
   // The only change of state. Whoever waits is given the refusal, if there is one.
   void enter(Time now, State state, std::optional<Answer> refusal = {});
-  State state_after_silence(Time now) const;
+  State state_after_silence(Time now, bool is_connected) const;
   void follow_close(Time now, const settop::Notice& notice);
   bool may_open() const;
   void take_up(Time now, const PageReport& report);
@@ -83,6 +84,7 @@ class Viewing {
   void note(Time now, Waiting& waiting);
   SegmentIndex first_unanswered(SegmentIndex segment) const;
   std::optional<Answer> segment(Time now, const Request& request);
+  void count_delivery(const Resource& resource);
   Cache::Ref slate(const Title& asset, BlockIndex block) const;
   const Title& variant(VariantIndex index) const;
   const Title& source_of(const Resource& resource, BlockIndex block) const;
@@ -118,10 +120,10 @@ class Viewing {
   std::set<SegmentIndex> silenced_;  // the player holds their silence, so only a slate goes with it
   // The furthest that the box has been in this scan. In a rewind the player's sound lags behind.
   std::optional<Seconds> scanned_from_;
-  Time progress_at_;  // the last switch, or arrival of film
-  FrameIndex delivered_ = 0;
-  std::uint8_t picture_counter_ = 0;  // of the last package that the player was given
-  bool awaits_clock_ = false;         // nothing else holds back some request
+  Time progress_at_;                           // the last switch, or arrival of film
+  std::map<Rendition, FrameIndex> delivered_;  // in this session
+  std::uint8_t picture_counter_ = 0;           // of the last package that the player was given
+  bool awaits_clock_ = false;                  // nothing else holds back some request
 
   Time busy_at_;  // the last request, key or report of a picture that moves
   Time unruined_at_;

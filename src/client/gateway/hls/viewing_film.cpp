@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "client/gateway/hls/cmaf.h"
 #include "client/gateway/hls/viewing.h"
@@ -59,7 +60,7 @@ void Viewing::note(Time now, Waiting& waiting) {
     waiting.is_seek = true;
     tracker_->jumped(now, request);
     gaps_.clear();
-    if (delivered_ > 0) silenced_.clear();
+    if (delivered_.contains(kMainRendition)) silenced_.clear();
     if (std::abs(segments_->start_of(resource.segment) - steering_->clock()) > kCloseEnough) {
       steering_->jump(segments_->first_block(resource.segment));
     }
@@ -114,14 +115,23 @@ std::optional<Answer> Viewing::segment(Time now, const Request& request) {
     if (resource.rendition == kMainRendition) picture_counter_ = package->last_counter;
     bytes += answer.film.emplace_back(film_of(resource, asset, block, package)).size();
   }
-  if (resource.rendition == kMainRendition && !request.head_only) {
+  if (request.head_only) return answer;
+  if (resource.rendition == kMainRendition) {
     tracker_->given(now, request, bytes);
-    const Seconds length = segments_->start_of(resource.segment + 1) - from;
-    if (!gap) deck_.call(Deck::Delivered{delivered_ += title_.timeline.frame_at(length)});
-  } else if (!request.head_only) {
+  } else {
     tracker_->given_other_part();
   }
+  if (!gap && !key_frame) count_delivery(resource);
   return answer;
+}
+
+// The bill has the track of which the player has taken most, since it may take only sound.
+void Viewing::count_delivery(const Resource& resource) {
+  const auto [first, end] = blocks_of(resource);
+  const Timeline& timeline = title_.timeline;
+  delivered_[resource.rendition] +=
+      std::min(timeline.first_frame(end), timeline.extent.end) - timeline.first_frame(first);
+  deck_.call(Deck::Delivered{std::ranges::max(delivered_ | std::views::values)});
 }
 
 // The package becomes the one that holds the result.

@@ -483,34 +483,68 @@ TEST_F(HlsViewing, APlayerThatPlaysOnFromAPauseWaitsOutAnOutage) {
   EXPECT_NEAR(to_seconds(now - refuses_until), 0, 2);
 }
 
+// It has only CMCD, and takes the last segment with 25 s in hand.
+class HlsPlayOut : public HlsViewing {
+ protected:
+  void SetUp() override {
+    stored = 5600;
+    get({});
+    report(560, 585, 560, 0);
+    report(585, 600, 560);
+  }
+};
+
+TEST_F(HlsPlayOut, IsFinishedIfThePlayersOwnConnectionLastsToTheEnd) {
+  is_connected = true;
+  run(1min);
+  EXPECT_EQ(named, (Place{5999, true, Evidence::kFetched}));
+  EXPECT_EQ(closed, box::CloseReason::kEnd) << "the connection keeps no session beyond the end";
+}
+
+TEST_F(HlsPlayOut, IsUnfinishedIfThePlayerHangsUpBeforeTheEnd) {
+  is_connected = true;
+  run(15s);
+  is_connected = false;
+  run(1min);
+  EXPECT_FALSE(named.finished);
+}
+
 // Its requests are those of a player whose viewer has left. Only heartbeats would tell them apart.
-TEST_F(HlsViewing, ExpectedToFailAPlayerWithOnlyCmcdThatPlaysOutAFullBufferHasFinished) {
-  stored = 5600;
-  get({});
-  report(560, 585, 560, 0);
-  report(585, 600, 560);
+TEST_F(HlsPlayOut, ExpectedToFailIsFinishedBehindAProxy) {
   run(1min);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(named.finished), "finished");
 }
 
-TEST_F(HlsViewing, ExpectedToFailAPlayerThatPlaysOnFromAPauseHasNoFilmSentAgain) {
+TEST_F(HlsViewing, AConnectionKeepsNoSessionInMidFilm) {
+  is_connected = true;
+  get({});
+  report(0, 20, 0);
+  run(12s);
+  EXPECT_EQ(closed, box::CloseReason::kSuspended);
+}
+
+TEST_F(HlsViewing, OnlyWhatThePlayerTookIsCountedAcrossAPause) {
   get({});
   EXPECT_EQ(fetch(0, 20), Outcome::kOk);
   run(1min);
-  const FrameIndex sent_until = at * FrameIndex{5};
-  EXPECT_EQ(fetch(20, 21), Outcome::kOk);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(first_frame.value(), sent_until - 10), "first_frame");
+  EXPECT_EQ(fetch(20, 25), Outcome::kOk);
+  EXPECT_EQ(watched_earlier + watched, 250);
 }
 
-// A report does not say how old its key is.
-TEST_F(HlsViewing, ExpectedToFailASeekThatWaitedForAFrozenGatewayIsNoLaterAct) {
+TEST_F(HlsViewing, ASeekThatWaitedForAFrozenGatewayIsNoLaterAct) {
   get({});
+  EXPECT_EQ(fetch(0, 5), Outcome::kOk);
   says(1);
   const Time pressed = now;
   now += 15s;
-  viewing.hear(now, {100, PageReport::Key::kSeek});
+  viewing.hear(now, {.place = 100, .key = PageReport::Key::kSeek, .pressed_at = pressed});
   EXPECT_EQ(place, 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(dated, pressed + 4s), "dated");
+  EXPECT_EQ(dated, pressed);
+  EXPECT_EQ(fetch(100, 102), Outcome::kOk);
+  EXPECT_FALSE(attended) << "the request for its film is as old";
+  EXPECT_EQ(attended_until, pressed);
+  viewing.hear(now, {.place = 101, .key = PageReport::Key::kOther, .pressed_at = now - 1s});
+  EXPECT_TRUE(attended);
 }
 
 TEST_F(HlsViewing, AReportThatWakesAViewingHasNoFilmSentAgain) {
@@ -562,12 +596,14 @@ TEST_F(HlsViewing, ExpectedToFailAPlayerWithCmcdThatComesBackWithASeekIsAttended
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(attended), "attended");
 }
 
-TEST_F(HlsViewing, ExpectedToFailWhatPlaysOnAfterAShortSleepIsUnattended) {
+TEST_F(HlsViewing, WhatPlaysOnAfterAShortSleepIsAttendedOnlyUntilThatSleep) {
   get({});
   says(1);
+  const Time slept = now;
   run(6s);
   says(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(attended), "attended");
+  EXPECT_FALSE(attended);
+  EXPECT_EQ(attended_until, slept);
 }
 
 TEST_F(HlsViewing, AKeyThatComesOutOfALongOutageProvesNoViewer) {

@@ -64,8 +64,8 @@ TEST_F(HlsVariants, AGreedyPlayerGainsLittleAndCostsFewJumps) {
 }
 
 TEST_F(HlsVariants, FetchingItsBufferAgainIsNoSeekButGoingBehindItsPictureIs) {
-  take(2, 0, 30);
-  says(20);
+  take(2, 0, 29);
+  get({.kind = Resource::Kind::kSegment, .segment = 29, .variant = 2}, 9);  // its picture is at 20
   take(0, 21, 32);
   EXPECT_FALSE(attended);
   take(1, 10, 11);

@@ -239,6 +239,19 @@ class Connection final : public Outbox, public Session::Player {
     return listed;
   }
 
+  // While its screen has a grant for one master and its name means another, only the PLAY shows
+  // which of them a URL opens. If their lengths differ, the range is left open until then.
+  std::string end_to_describe(const Session::Order& order) const {
+    const auto end_of = [](const Title& title) {
+      return fmt::format("{:.3f}", title.timeline.length());
+    };
+    std::optional<Title> other = order.replacement;
+    if (!other && order.film.name_means_another) {
+      other = services_.library.find(order.film.title);
+    }
+    return other && end_of(*other) != end_of(order.title) ? "" : end_of(order.title);
+  }
+
   void describe(const Request& request) {
     const auto order = take_order(request);
     if (!order) return;
@@ -250,10 +263,9 @@ class Connection final : public Outbox, public Session::Player {
     answer({kOk,
             {{"Content-Type", "application/sdp"}},
             fmt::format("v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=kvod\r\nc=IN IP4 0.0.0.0\r\nt=0 0\r\n"
-                        "a=range:npt=0-{0:.3f}\r\nm=video 0 RTP/AVP {1}\r\n"
+                        "a=range:npt=0-{0}\r\nm=video 0 RTP/AVP {1}\r\n"
                         "a=rtpmap:{1} MP2T/90000\r\na=control:{2}\r\n",
-                        order->replacement.value_or(order->title).timeline.length(),
-                        RtpStream::kPayloadType, request.target)});
+                        end_to_describe(*order), RtpStream::kPayloadType, request.target)});
   }
 
   void set_up(const Request& request) {

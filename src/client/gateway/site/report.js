@@ -10,9 +10,11 @@ window.reportToKvod = (video, hls, playlist = null, onAnswer = () => {}) => {
   const REPORT_EVERY_MS = 1000;
   const LEAST_SEEK_S = 0.5; // a player makes smaller ones by itself
   const KEY_LASTS_MS = 10000; // by then the viewer may have gone to another screen
+  const PROMPT_ANSWER_MS = 1000;
   const listening = new AbortController();
   const on = (target, name, act) => target.addEventListener(name, act, { signal: listening.signal });
   let pressed = null;
+  let dateAhead = null; // the service's date, less this machine's
   let stalls = 0;
   let stallsHeard = 0;
   let clock = null; // the video's, when it last played
@@ -30,16 +32,27 @@ window.reportToKvod = (video, hls, playlist = null, onAnswer = () => {}) => {
   async function send(name) {
     if (!playlist) return;
     const told = { pressed, stalls };
-    const query = new URLSearchParams();
+    const query = new URLSearchParams({ date: 1 });
     // A video that is being taken down has forgotten its time.
     const time = video.played.length ? video.currentTime : clock;
     if (time !== null) query.set('at', inFilm(time).toFixed(3));
     if (stalled || stalls > stallsHeard) query.set('stalls', stalls - stallsHeard);
-    if (freshKey()) query.set('key', freshKey());
+    if (freshKey()) {
+      query.set('key', freshKey());
+      // This report may be held up on its way, and the key must not then pass for a later one.
+      if (dateAhead !== null) query.set('pressed', Math.round((pressed.at + dateAhead) / 1000));
+    }
+    const sentAt = Date.now();
     const answer = await fetch(new URL(`${name}?${query}`, playlist), { keepalive: true })
       .then((response) => response.text()).catch(() => '');
-    if (answer.trim() === 'ok') heard(told);
-    if (!listening.signal.aborted) onAnswer(answer.trim() === 'ok');
+    const [word, date] = answer.trim().split('\n');
+    if (date && Date.now() < sentAt + PROMPT_ANSWER_MS) learnDate(date);
+    if (word === 'ok') heard(told);
+    if (!listening.signal.aborted) onAnswer(word === 'ok');
+  }
+
+  function learnDate(seconds) {
+    dateAhead = 1000 * seconds - Date.now();
   }
 
   function heard(told) {

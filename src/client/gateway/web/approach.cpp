@@ -64,6 +64,18 @@ Exposure exposure_of(const RequestHead& request, LastHop hop, const cluster::Nod
   return is_private ? Exposure::kNone : Exposure::kBeforeProxy;
 }
 
+bool is_direct(const RequestHead& request, LastHop hop, const cluster::Node& gateway) {
+  const std::string_view host = request["Host"];
+  const std::size_t colon = host.rfind(':');
+  const std::string_view usual_port = hop == LastHop::kEncrypted ? "443" : "80";
+  const bool names_port = colon != std::string_view::npos && !host.ends_with(']');
+  const std::string_view port = names_port ? host.substr(colon + 1) : usual_port;
+  const auto header = [&](const char* name) { return std::string(request[name]); };
+  return port == std::to_string(gateway.second_address().port) &&
+         !net::was_forwarded(request.version() < 11, header) &&
+         !request["User-Agent"].starts_with("Mozilla/");
+}
+
 // Whoever sends false headers misleads only himself, since no answer with a URL may be cached.
 std::string site_of(const RequestHead& request, LastHop hop, const cluster::Node& gateway) {
   if (!gateway.public_url.empty()) return gateway.public_url;

@@ -23,6 +23,10 @@ enum class Exposure : std::uint8_t {
 // Where another machine could have read the request.
 Exposure exposure_of(const RequestHead& request, LastHop hop, const cluster::Node& gateway);
 
+// Whether the player has dialled this gateway's own port, with no sign of a proxy or of a browser.
+// Both keep a connection after its player has gone.
+bool is_direct(const RequestHead& request, LastHop hop, const cluster::Node& gateway);
+
 // The gateway's URL as the request's player knows it, with no slash at its end.
 std::string site_of(const RequestHead& request, LastHop hop, const cluster::Node& gateway);
 

@@ -51,6 +51,21 @@ TEST(Approach, AProxyOnTheSameMachineIsPrivateOnlyIfItSaysHttps) {
   EXPECT_EQ(from_own_machine({}, "http://127.0.0.1:8080/tv"), Exposure::kNone);
 }
 
+TEST(Approach, AConnectionIsThePlayersOwnOnlyWithNoSignOfAProxyOrABrowser) {
+  const auto direct = [](const Headers& headers, unsigned version = 11) {
+    return is_direct(head_with(headers, version), LastHop::kEncrypted, gateway_at(""));
+  };
+  const Headers::value_type own{"Host", "tv.example:7555"};
+  EXPECT_TRUE(direct({own, {"User-Agent", "ExoPlayerLib/2.19"}}));
+  EXPECT_TRUE(direct({{"Host", "[2001:db8::1]:7555"}}));
+  EXPECT_FALSE(direct({own}, 10));
+  EXPECT_FALSE(direct({own, {"X-Forwarded-Proto", "https"}}));
+  EXPECT_FALSE(direct({own, {"User-Agent", "Mozilla/5.0"}}));
+  for (const char* host : {"tv.example", "tv.example:8080", "[::7555]", ""}) {
+    EXPECT_FALSE(direct({{"Host", host}})) << host;
+  }
+}
+
 TEST(Approach, OneHopInTheClearExposesARequest) {
   const Headers secure{{"X-Forwarded-Proto", "https"}};
   EXPECT_EQ(exposure_of(head_with(secure), LastHop::kClear, gateway_at("")), Exposure::kOnLastHop);

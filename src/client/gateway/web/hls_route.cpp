@@ -8,6 +8,7 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/io/loop.h"
 #include "client/gateway/attachments.h"
 #include "client/gateway/hls/cmaf.h"
 #include "client/gateway/hls/refusals.h"
@@ -56,12 +57,17 @@ hls::Cmcd cmcd_of(const Url& url, const Request& request) {
                           std::string(request["CMCD-Status"]));
 }
 
-hls::PageReport page_report_of(const Url& url, bool leaves) {
+hls::PageReport page_report_of(const Url& url, bool leaves, auth::WallTime date) {
   using Key = hls::PageReport::Key;
   constexpr std::uint32_t kMostStalls = 1000;  // so that no sum of reports overflows
   hls::PageReport report{.place = settop::parse_clock(url.parameter("at")), .leaves = leaves};
   if (url.query.contains("key")) {
     report.key = url.parameter("key") == "seek" ? Key::kSeek : Key::kOther;
+  }
+  if (std::uint32_t pressed = 0; absl::SimpleAtoi(url.parameter("pressed"), &pressed)) {
+    constexpr std::chrono::seconds kLongestDelay = 1h;
+    const auth::WallTime then{std::chrono::seconds(pressed)};
+    report.pressed_at = io::Loop::now() - std::clamp(date - then, 0s, kLongestDelay);
   }
   if (std::uint32_t stalls = 0; absl::SimpleAtoi(url.parameter("stalls"), &stalls)) {
     report.stalls = std::min(stalls, kMostStalls);
@@ -178,6 +184,20 @@ asio::awaitable<hls::Answer> await_answer(const hls::Sessions::Order& order,
   co_return first;
 }
 
+Response hear_news(const Url& url, const std::string& file, const Pass& pass,
+                   const Services& services) {
+  const auth::WallTime date = services.date();
+  const bool is_heard =
+      services.hls.hear(pass, page_report_of(url, file == "leave", date), services);
+  if (file == hls::kSteeringName) {
+    return {.type = "application/json", .text = std::string(hls::kSteeringManifest)};
+  }
+  std::string words = is_heard ? "ok" : "no session";
+  // The page dates its keys by this, so that any gateway can tell how long one was on its way.
+  if (url.query.contains("date")) words += '\n' + std::to_string(date.time_since_epoch().count());
+  return Response::say(HttpStatus::ok, words);
+}
+
 // The page names its film too. Once that is off view, its name means whatever has it now.
 std::string name_meant(const Url& url, const std::string& name, const Library& library) {
   if (!url.query.contains("film")) return name;
@@ -211,12 +231,7 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
   } else {
     co_return Response::say(HttpStatus::forbidden, services.fault_of_token(url.parameter("token")));
   }
-  const bool is_heard =
-      is_news && services.hls.hear(order.pass, page_report_of(url, file == "leave"), services);
-  if (file == hls::kSteeringName) {
-    co_return Response{.type = "application/json", .text = std::string(hls::kSteeringManifest)};
-  }
-  if (is_news) co_return Response::say(HttpStatus::ok, is_heard ? "ok" : "no session");
+  if (is_news) co_return hear_news(url, file, order.pass, services);
   const auto cue = Cue::of(url);
   if (!cue) co_return Response::say(HttpStatus::bad_request, Cue::kUsage);
   const auto capacity =
@@ -231,6 +246,7 @@ asio::awaitable<Response> serve_hls(const Url& url, const Request& request, Chan
       .capacity = capacity,
       .in_folder = in_folder,
       .resumed_at = resumed_at,
+      .is_direct = is_direct(request, last_hop_of(channel), services.node),
       .head_only = request.method() == boost::beast::http::verb::head,
       .site = is_dash ? site_of(request, last_hop_of(channel), services.node) : ""};
   if (asked.head_only && !services.hls.is_under_way(order.pass)) {
