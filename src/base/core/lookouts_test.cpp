@@ -18,5 +18,18 @@ TEST(Lookouts, AreSeveralButDoNotGrowWithTheCluster) {
   }
 }
 
+TEST(Lookouts, AreInEachOfThreeSites) {
+  Directory directory;
+  for (std::uint32_t id = 0; id < 200; ++id) {
+    directory.servers[ServerId{id}] = {};
+    directory.sites[ServerId{id}] = std::to_string(id % 3);
+    std::set<std::string> watched_from;
+    for (const auto& [server, site] : directory.sites) {
+      if (is_lookout(directory, server)) watched_from.insert(site);
+    }
+    EXPECT_EQ(watched_from.size(), std::min(id + 1, 3U)) << id;
+  }
+}
+
 }  // namespace
 }  // namespace kvod

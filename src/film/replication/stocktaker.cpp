@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/core/failure_domains.h"
+
 namespace kvod::replication {
 namespace {
 
@@ -33,9 +35,11 @@ Inventory::Numbers Stocktaker::follow_demand(Time now, const Directory& director
                                              const Inventory& stock) {
   std::erase_if(demands_,
                 [now](const auto& each) { return now >= each.second.seen + kDemandLasts; });
+  const FailureDomains domains(directory);
   for (const auto& [title, own_load] : stock.load) {
-    const auto copies =
-        1 + static_cast<std::uint32_t>(std::ceil(directory.load_of(title) / kMostOfAServer));
+    const auto left =
+        static_cast<std::size_t>(std::ceil(directory.load_of(title) / kMostOfAServer));
+    const auto copies = static_cast<std::uint32_t>(domains.copies_to_leave(left));
     if (copies <= Title::kUsualCopies) continue;
     if (Demand& demand = demands_[title]; copies >= demand.copies) demand = {copies, now};
   }

@@ -11,7 +11,7 @@ namespace kvod::replication {
 // so the load is told only once it has moved far, or grown old.
 class Stocktaker {
  public:
-  // A title gets enough copies to take no more than this of any server, with one of them down.
+  // A title gets enough copies to take no more than this of any server, after any failure.
   static constexpr double kMostOfAServer = 0.25;
   // A film that was in demand tonight probably will be tomorrow.
   static constexpr Duration kDemandLasts = std::chrono::hours(26);

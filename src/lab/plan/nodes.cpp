@@ -105,9 +105,10 @@ void Nodes::start(NodeName name, Seconds now) {
   node_of(name).up = true;
   if (name.role == Role::kServer) {
     Server& server = *servers_[name.index];
-    server.policy.emplace(
-        sharing::ServerLimits{from_streams(cluster.server_streams), cluster.servers}, server.meter,
-        server);
+    server.policy.emplace(sharing::ServerLimits{.streams = from_streams(cluster.server_streams),
+                                                .servers = cluster.servers,
+                                                .domains = FailureDomains(directory_)},
+                          server.meter, server);
     for (const auto& node : access_) connect(name.index, node->index, now);
     return;
   }
@@ -116,6 +117,7 @@ void Nodes::start(NodeName name, Seconds now) {
   sharing::AccessLimits limits{from_streams(cluster.access_streams),
                                from_stream_seconds(cluster.synch_buffer), cluster.access_nodes,
                                cluster.servers, AccessId(name.index)};
+  limits.domains = FailureDomains(directory_);
   for (const int peer : hub_of(name.index)) {
     if (peer != name.index) limits.peers.push_back(AccessId(peer));
   }

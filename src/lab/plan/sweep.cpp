@@ -26,8 +26,14 @@ void add_caches(const Scenario& scenario, const Prices& prices, SizingPoint& poi
   report.facts.duration = scenario.duration;
   for (const Baseline& cache : compute_caches(audience_of(scenario))) {
     const double streams = report.busiest_minute(cache.server_streams);
-    const int servers =
-        std::max(2, 1 + static_cast<int>(std::ceil(streams / scenario.cluster.server_streams)));
+    const auto full =
+        static_cast<std::size_t>(std::ceil(streams / scenario.cluster.server_streams));
+    ClusterSpec cluster = scenario.cluster;
+    cluster.servers = std::max(2, cluster.sites);
+    while (
+        std::cmp_less(cluster.servers - FailureDomains(cluster.directory()).most_servers(), full))
+      ++cluster.servers;
+    const int servers = cluster.servers;
     point.caches.push_back({cache.key, cache.label, purchase(scenario, prices, streams, servers)});
   }
 }
@@ -49,9 +55,13 @@ std::optional<SizingPoint> size_for(Scenario scenario, const Prices& prices, int
   }
   const double reserved = report.counters.at("server_reserved_total_max");
   const auto admits = [&](int servers) {
-    return to_streams(sharing::server_ceiling({from_streams(server_streams), servers})) * servers;
+    scenario.cluster.servers = servers;
+    const sharing::ServerLimits limits{.streams = from_streams(server_streams),
+                                       .servers = servers,
+                                       .domains = FailureDomains(scenario.cluster.directory())};
+    return to_streams(sharing::server_ceiling(limits)) * servers;
   };
-  int servers = 2;
+  int servers = std::max(2, scenario.cluster.sites);
   while (admits(servers) < reserved) ++servers;
   return SizingPoint{
       synch_buffer, scenario.cluster.flash,

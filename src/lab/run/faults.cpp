@@ -61,6 +61,11 @@ std::optional<history::Fault> Faults::step(const std::function<Seconds()>& clock
   if (!heals) targets_[step.fault] = resolve(fault);
   const NodeName target = targets_.at(step.fault);
   const Seconds began = clock();
+  // A site's nodes are struck one after another, and that is one failure.
+  const Seconds dated =
+      fault.site && !heals
+          ? site_struck_at_.try_emplace({*fault.site, fault.at}, began).first->second
+          : began;
   if (is_of_network(fault.kind) || fault.kind == FaultKind::kSlowDisk) {
     afflict(step.fault, cluster_name(target), !heals);
     if (heals ? firewalled_.contains(step.fault) : Firewall::has_a_part_in(fault)) {
@@ -75,7 +80,7 @@ std::optional<history::Fault> Faults::step(const std::function<Seconds()>& clock
       heals ? heal(step.fault, process) : inflict(step.fault, process);
     }
   }
-  return history::Fault{.t = heals ? clock() : began,
+  return history::Fault{.t = heals ? clock() : dated,
                         .healed = heals,
                         .kind = std::string(name_of(fault.kind)),
                         .target = target,

@@ -50,7 +50,8 @@ class Faults {
   FindBusiest busiest_;
   std::multimap<Seconds, Step> steps_;
   std::map<std::size_t, NodeName> targets_;
-  std::map<cluster::NodeName, int> kills_;  // in force
+  std::map<std::pair<int, Seconds>, Seconds> site_struck_at_;  // by the site and the planned time
+  std::map<cluster::NodeName, int> kills_;                     // in force
   std::map<cluster::NodeName, int> dead_drives_;
   std::map<cluster::NodeName, int> pauses_;
   int last_leader_ = 0;

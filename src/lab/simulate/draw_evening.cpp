@@ -13,7 +13,8 @@ constexpr int kCrowdsPlace = 600;  // in the top title, in seconds
 
 class Evening : public Drawing {
  public:
-  explicit Evening(std::uint64_t seed) : Drawing(seed, 'e'), of_flash_(seed, 'f') {
+  explicit Evening(std::uint64_t seed)
+      : Drawing(seed, 'e'), of_flash_(seed, 'f'), of_sites_(seed, 'd') {
     duration_ = one_of({70, 70, 70, 100, 100, 150, 300});
     put("duration_s", duration_);
     catalog();
@@ -51,6 +52,7 @@ class Evening : public Drawing {
     servers_ = one_of({2, 3, 3, 5, 8});
     access_nodes_ = one_of({1, 2, 2, 3, 4, 4, 6});
     section("[cluster]");
+    if (of_sites_.chance(0.15)) sites();
     put("servers", servers_);
     put("access_nodes", access_nodes_);
     put("server_streams", std::clamp(viewers * one_of({1, 2, 4, 16}) / (2 * servers_), 30, 750));
@@ -59,6 +61,13 @@ class Evening : public Drawing {
     put("box_buffer_s", one_of({4, 8, 12, 44, 44}));
     if (access_nodes_ >= 4 && chance(0.3)) put("hub_size", access_nodes_ / 2);
     if (of_flash_.chance(0.3)) flash();
+  }
+
+  // Some are of uneven size.
+  void sites() {
+    sites_ = of_sites_.chance(0.8) ? 3 : 4;
+    servers_ = 6 + static_cast<int>(of_sites_.below(7));
+    put("sites", sites_);
   }
 
   // From a title or two up to hundreds.
@@ -167,6 +176,11 @@ class Evening : public Drawing {
 
   int fault(int at) {
     const int lasts = one_of({1, 3, 10, 30, duration_});
+    if (sites_ > 0 && of_sites_.chance(0.7)) {
+      const std::uint64_t site = of_sites_.below(sites_);
+      strike(at, lasts, one_of({"kill", "pause", "cut"}), fmt::format("site:{}", site));
+      return lasts;
+    }
     const std::string_view role =
         one_of({"server", "server", "access", "access", "access", "store"});
     if (role == "store") {
@@ -195,6 +209,8 @@ class Evening : public Drawing {
   }
 
   Random of_flash_;
+  Random of_sites_;
+  int sites_ = 0;
   bool has_flash_ = false;
   int duration_ = 0;
   int titles_ = 0;

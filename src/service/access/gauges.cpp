@@ -25,7 +25,8 @@ sharing::AccessLimits limits_of(const Config& config, const Directory& directory
           .servers = static_cast<int>(directory.servers.size()),
           .id = config.id,
           .peers = std::move(peers),
-          .restarted = config.restarted};
+          .restarted = config.restarted,
+          .domains = FailureDomains(directory)};
 }
 
 Gauges::Gauges(const Config& config, const Directory& directory, const Sessions& sessions,

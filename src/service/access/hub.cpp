@@ -47,11 +47,13 @@ void add_hub_to_description(wire::Hub whole, wire::ToBox& answer) {
 
 bool Standbys::refresh() {
   wire::Hub hub = describe_hub(directory_, node_);
-  if (hub.digest() == hub_.digest()) return false;
+  FailureDomains domains(directory_);
+  if (hub.digest() == hub_.digest() && domains == domains_) return false;
+  domains_ = std::move(domains);
   hub_ = std::move(hub);
   dealt_.clear();
   for (const wire::AccessEntry& peer : hub_.nodes() | std::views::drop(1)) {
-    dealt_[AccessId{peer.id()}] = 0;
+    if (domains_.of(AccessId{peer.id()}) != domains_.of(node_)) dealt_[AccessId{peer.id()}] = 0;
   }
   return true;
 }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/core/directory.h"
+#include "base/core/failure_domains.h"
 #include "protocol/wire/session.pb.h"
 
 namespace kvod::access {
@@ -14,7 +15,8 @@ wire::Hub describe_hub(const Directory& directory, AccessId node);
 // Lists only the nodes that the datagram has room for. The box gets the rest with its first Status.
 void add_hub_to_description(wire::Hub whole, wire::ToBox& answer);
 
-// Deals this node's boxes out among its peers ahead of need, so that they land evenly if it fails.
+// Deals this node's boxes out ahead of need among the peers that would not fail with it, so that
+// they land evenly.
 class Standbys {
  public:
   Standbys(const Directory& directory, AccessId node) : directory_(directory), node_(node) {}
@@ -31,6 +33,7 @@ class Standbys {
   const Directory& directory_;
   AccessId node_;
   wire::Hub hub_;
+  FailureDomains domains_;
   std::map<AccessId, std::size_t> dealt_;
 };
 

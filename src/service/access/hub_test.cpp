@@ -17,6 +17,17 @@ wire::Hub hub_of(std::uint32_t nodes) {
   return describe_hub(directory, AccessId{0});
 }
 
+TEST(Standbys, AreInAnotherSiteFromTheMomentThatSitesAreNamed) {
+  Directory directory;
+  for (std::uint32_t id = 0; id < 4; ++id) directory.access_nodes[AccessId{id}] = {};
+  Standbys standbys(directory, AccessId{0});
+  standbys.refresh();
+  EXPECT_EQ(standbys.deal(), AccessId{1});
+  for (auto& [id, node] : directory.access_nodes) node.site = raw(id) < 2 ? "mill" : "quay";
+  EXPECT_TRUE(standbys.refresh());
+  for (const std::uint32_t id : {2, 3, 2, 3}) EXPECT_EQ(standbys.deal(), AccessId{id});
+}
+
 // The longest name, with every rendition and audio track that ingest allows.
 wire::ToBox largest_description() {
   constexpr VideoTraits kVideo{.width = 3840, .height = 2160, .ten_bits = true};

@@ -54,9 +54,10 @@ void Gauges::govern(Time now, Duration lag) {
                          .strained = processors_.is_strained(),
                          .spent = processors_.is_spent(),
                          .misses_pictures = sender_.arrears().misses_pictures(now)});
-  // If another server fails, this one takes its part of that one's streams.
+  // If other servers fail, this one takes its part of their streams.
   const auto servers = static_cast<double>(directory_.servers.size());
-  const Rate after_a_failure = servers > 1 ? lasting * servers / (servers - 1) : lasting;
+  const Rate after_a_failure =
+      servers > 1 ? lasting * servers / (servers - limits_.domains.most_servers()) : lasting;
   governor_.compare(now, {.fully_booked = crowd && after_a_failure > (1 - kTimeKeptFree) *
                                                                          processors_.capacity()});
 }
@@ -102,7 +103,7 @@ void Gauges::advance(Time now, Duration lag, transport::Links& links) {
       std::min({orders.capacity, cpu_.capacity(), from_streams(disk_.capacity() / stream_bytes_)});
   const sharing::ServerLimits limits{streams, static_cast<int>(directory_.servers.size()),
                                      std::max(Rate{}, budget_ - streams),
-                                     governor_.admits_newcomers()};
+                                     governor_.admits_newcomers(), FailureDomains(directory_)};
   if (std::exchange(limits_, limits) != limits) policy_.set_limits(now, limits);
 }
 

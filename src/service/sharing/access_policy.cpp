@@ -269,6 +269,7 @@ AccessFigures AccessPolicy::figures(Time now) const {
           .free_in_fair_share = std::max(
               Rate{}, std::min(unleased, state_->plant_.free_in_fair_share(Priority::kControl))),
           .only_on_flash = state_->servers_.short_of_backing_flash(),
+          .exposure = state_->plant_.occupancy().exposure,
           .feeds = state_->feeds_.count(),
           .buffered = state_->memory_.held(now),
           .stream_worth = state_->price_.stream_worth(),

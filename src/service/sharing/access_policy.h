@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/core/failure_domains.h"
 #include "service/capacity/allowance.h"
 #include "service/capacity/repair_share.h"
 #include "service/sharing/messages.h"
@@ -28,6 +29,7 @@ struct AccessLimits {
   Rate intake = Rate::unlimited();  // that its feeds may take, if its link is narrower in than out
   bool short_of_time = false;       // so better sharing can wait, and peers should send it nobody
   bool held_up = false;             // for so long that this may be why a picture has stopped
+  FailureDomains domains;
 
   bool operator==(const AccessLimits&) const = default;
 };
@@ -119,6 +121,7 @@ struct AccessFigures {
   Rate free_for_controls;   // the streams that a control could still book on the plant
   Rate free_in_fair_share;  // the same, if every peer were full
   Rate only_on_flash;       // streams that neither its peers' flash nor the servers could give
+  Rate exposure;            // the streams that its viewers would take of its peers if it failed
   std::size_t feeds = 0;
   ByteCount buffered;
   Seconds stream_worth = 0;  // the buffered seconds that the node would spend to save one stream

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -69,6 +70,7 @@ struct Outlook {
   Rate paused;                  // the streams that its paused viewers will want of this server
   Rate absent;                  // and those who may come back
   AccessId hub{};               // the first of its nodes, which all answer for each other's viewers
+  std::optional<ServerId> lost_site;  // the first server of a site that it has lost whole
 };
 
 // Some of the titles that a node has on flash: all whose marks are in this range, in order.
@@ -209,6 +211,7 @@ struct Load {
   Rate filling;             // sent for nodes to keep, and for no viewer yet; not told to them
   bool lacks_time = false;  // so it has nothing for newcomers, whatever its link has
   Rate for_anyone;          // `for_newcomers`, with what is kept for the absent; not told
+  Rate for_guests;          // what the viewers of a failure could still lease; not told
 };
 
 using ToAccess =

@@ -3,20 +3,22 @@
 #include <memory>
 #include <vector>
 
+#include "base/core/failure_domains.h"
 #include "service/sharing/messages.h"
 
 namespace kvod::sharing {
 
 struct ServerLimits {
   Rate streams;
-  int servers = 1;               // in the cluster: admission keeps room for losing one
+  int servers = 1;               // in the cluster: admission keeps room for losing one domain
   Rate impairment;               // the streams of its budget that it cannot carry for now
   bool admits_newcomers = true;  // as far as its processor time goes
+  FailureDomains domains;
 
   bool operator==(const ServerLimits&) const = default;
 };
 
-// The streams that such a server lets newcomers fill, beside the room for losing another.
+// The streams that such a server lets newcomers fill, beside the room for a failure.
 Rate server_ceiling(const ServerLimits& limits);
 
 // No call may re-enter the policy.

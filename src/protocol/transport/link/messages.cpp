@@ -191,6 +191,7 @@ struct Encoder {
     out.set_lacks_a_server(in.lacks_a_server);
     out.set_absent(on_wire(in.absent));
     out.set_hub(raw(in.hub));
+    if (in.lost_site) out.set_lost_site(raw(*in.lost_site));
     out.set_paused(on_wire(in.paused));
   }
   void operator()(const sharing::ForPeers& in) const {
@@ -320,7 +321,8 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
                               .lacks_a_server = in.lacks_a_server(),
                               .paused = from_streams(in.paused()),
                               .absent = from_streams(in.absent()),
-                              .hub = AccessId{in.hub()}};
+                              .hub = AccessId{in.hub()},
+.lost_site = in.has_lost_site() ? std::optional(ServerId{in.lost_site()}) : std::nullopt};
     }
     case Message::kServiceGroups:
       return report_of(message.service_groups());

@@ -19,6 +19,13 @@ void HubAccount::follow_limits() {
     return std::ranges::count(limits_.peers, entry.first) == 0;
   });
   for (const AccessId id : limits_.peers) peers_.try_emplace(id);
+  domains_.clear();
+  for (const auto& [id, peer] : peers_) domains_[limits_.domains.of(id)].push_back(id);
+  std::size_t most = 1;
+  for (const auto& [domain, peers] : domains_) {
+    most = std::max(most, peers.size() + (domain == limits_.domains.of(limits_.id) ? 1 : 0));
+  }
+  left_for_each_lost_ = static_cast<double>(peers_.size() + 1 - most) / static_cast<double>(most);
   page_.keep_only(limits_.peers);
   count_guests();
 }
@@ -70,10 +77,16 @@ Rate HubAccount::away_from(AccessId home, const Occupancy& own) const {
   return among(own.guests) + among(at_peers_);
 }
 
-Rate HubAccount::part_of_a_peer() const {
+Rate HubAccount::part_of_a_failure() const {
   Rate most;
-  for (const auto& [id, peer] : page_.reports()) {
-    most = std::max(most, peer.exposure / static_cast<double>(peers_.size()));
+  for (const auto& [domain, peers] : domains_) {
+    if (domain == limits_.domains.of(limits_.id)) continue;
+    Rate exposure;
+    for (const AccessId peer : peers) {
+      const auto report = page_.reports().find(peer);
+      if (report != page_.reports().end()) exposure += report->second.exposure;
+    }
+    most = std::max(most, exposure / static_cast<double>(peers_.size() + 1 - peers.size()));
   }
   return most;
 }
@@ -101,15 +114,16 @@ NodeReport HubAccount::report_of(AccessId id, const Occupancy& node, const Occup
   const Rate twice =
       overlap == overlaps_.end() ? Rate{} : std::min(overlap->second.streams, node.exposure);
   const Rate missing = id == limits_.id ? page_.missing_from_here() : page_.missing_from(id);
-  return {&node, std::max(node.absent, away_from(id, own) - twice) + missing};
+  return {&node, std::max(node.absent, away_from(id, own) - twice) + missing,
+          limits_.domains.of(id)};
 }
 
 Slack HubAccount::slack(const Occupancy& own, Priority priority) const {
   absl::InlinedVector<NodeReport, 16> peers;
-  for (const auto& [id, peer] : peers_) {
-    peers.push_back(report_of(id, last_of(id, own), own));
+  for (const auto& [domain, ids] : domains_) {
+    for (const AccessId id : ids) peers.push_back(report_of(id, last_of(id, own), own));
   }
-  return slack_of({report_of(limits_.id, own, own), peers, lost_}, priority);
+  return slack_of({report_of(limits_.id, own, own), peers, lost_, left_for_each_lost_}, priority);
 }
 
 // All the nodes spend from the same slack, and learn of each other's spending late. So between two

@@ -35,8 +35,10 @@ class HubAccount {
 
   // What a node's viewers take as guests of the others.
   Rate away_from(AccessId home, const Occupancy& own) const;
-  // This node's equal part of the viewers of its fullest peer.
-  Rate part_of_a_peer() const;
+  // This node's equal part of the viewers of the fullest other domain.
+  Rate part_of_a_failure() const;
+  // The nodes that the worst failure would leave, for each that it would take.
+  double left_for_each_lost() const { return left_for_each_lost_; }
   Slack slack(const Occupancy& own, Priority priority) const;
   // What controls here may take of it before the peers have heard again.
   Rate ration(const Occupancy& own) const;
@@ -76,6 +78,8 @@ class HubAccount {
   PeerTable& table_;
   PeerTable::HubPage& page_;
   absl::btree_map<AccessId, Peer> peers_;
+  absl::btree_map<DomainId, std::vector<AccessId>> domains_;  // the same peers
+  double left_for_each_lost_ = 0;
   absl::btree_map<AccessId, Time> strangers_;  // when each was last heard
   absl::btree_map<AccessId, Overlap> overlaps_;
   std::map<AccessId, Rate> at_peers_;  // their guests, by home

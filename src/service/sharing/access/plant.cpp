@@ -24,7 +24,7 @@ void Plant::set_limits() {
 }
 
 Rate Plant::fair_room() const {
-  return sharing::fair_room(budget_.ceiling(Priority::kFailover), limits_.peers.size());
+  return sharing::fair_room(budget_.ceiling(Priority::kFailover), hub().left_for_each_lost());
 }
 
 Occupancy Plant::occupancy() const {
@@ -47,7 +47,9 @@ Rate Plant::away() const {
   return std::max(own.absent, hub().away_from(limits_.id, own));
 }
 
-Rate Plant::expected_guests() const { return std::max(Rate{}, hub().part_of_a_peer() - guests_); }
+Rate Plant::expected_guests() const {
+  return std::max(Rate{}, hub().part_of_a_failure() - guests_);
+}
 
 double Plant::falls_on_servers(const Film& film) const {
   if (film.is_resident(Track::kPlay)) return hub().without_flash_elsewhere(film.id);

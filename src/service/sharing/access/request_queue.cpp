@@ -114,7 +114,7 @@ bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
     return true;
   }
   if (newcomer.request->has_room_on_servers) return false;
-  return servers_.are_full(rate, now) || !servers_.could_lose_one(limits_.servers, rate);
+  return servers_.are_full(rate, now) || !servers_.could_bear_a_failure(limits_, rate);
 }
 
 // Never, while a node that has restarted has yet to reach a server.

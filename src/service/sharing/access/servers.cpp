@@ -1,5 +1,7 @@
 #include "service/sharing/access/servers.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/core/random.h"
 #include "service/sharing/access/peer_page.h"
 
@@ -128,7 +130,8 @@ bool Servers::are_full(Rate wanted, Time now) const {
 // or once one has come back and left its streams with the others. One that is down counts as an
 // empty one of its own size, so that the room for a failure is not kept twice. If it has never been
 // heard, it may have been as large as any.
-bool Servers::could_lose_one(int servers, Rate wanted) const {
+bool Servers::could_bear_a_failure(const AccessLimits& limits, Rate wanted) const {
+  const int servers = limits.servers;
   if (servers < 2 || loads_.empty()) return true;
   Rate free;
   Rate most;
@@ -146,10 +149,26 @@ bool Servers::could_lose_one(int servers, Rate wanted) const {
   std::ranges::sort(down, std::greater{});
   down.resize(std::max<std::ptrdiff_t>(0, servers - std::ssize(loads_)), most);
   for (const Rate size : down) free += size;
-  return std::ranges::all_of(loads_, [free, wanted](const auto& entry) {
+  // What would be free without each site. A server that is alone needs no entry.
+  absl::InlinedVector<Rate, FailureDomains::kFewestSites> without(limits.domains.sites(), free);
+  return std::ranges::all_of(loads_, [&](const auto& entry) {
     const Load& load = entry.second;
-    return free - load.free - load.lasting >= wanted;
+    const std::uint64_t domain = raw(limits.domains.of(entry.first));
+    Rate alone = free;
+    Rate& left = domain < without.size() ? without[domain] : alone;
+    left = left - load.free - load.lasting;
+    return left >= wanted;
   });
+}
+
+std::optional<ServerId> Servers::find_lost_site(const FailureDomains& domains) const {
+  for (std::uint64_t site = 0; site < domains.sites(); ++site) {
+    const std::vector<ServerId> servers = domains.servers_in(DomainId{site});
+    if (std::ranges::none_of(servers, [this](ServerId server) { return is_up(server); })) {
+      return servers.front();
+    }
+  }
+  return std::nullopt;
 }
 
 // They keep room for those too, but hear of them a second late.
@@ -287,21 +306,23 @@ void Servers::tell(Seconds stream_worth, const AccessLimits& limits) {
   constexpr Rate kLittleExposure = from_streams(0.5);
   constexpr Seconds kLittleWorth = 0.5;
   // Nobody is turned away for long on old word, either way: a server answers this with its load.
-  const bool bars = spare() < kOneStream || !could_lose_one(servers, kOneStream);
+  const bool bars = spare() < kOneStream || !could_bear_a_failure(limits, kOneStream);
   const bool lacks_one = std::ranges::any_of(sizes_, [&](const auto& heard) {
     return is_up(heard.first) ? !trusts(heard.first) : std::ssize(loads_) < servers;
   });
+  const std::optional<ServerId> lost_site = find_lost_site(limits.domains);
   for (const auto& [server, load] : loads_) {
     Outlook& told = told_[server];
     const Rate exposure = std::max(Rate{}, claims_[server].exposure);
     const Rate paused = std::max(Rate{}, claims_[server].paused);
     if (!bars && told.lacks_a_server == lacks_one && told.hub == hub &&
-        !differs(told.exposure, exposure, 0.05, kLittleExposure) &&
+        told.lost_site == lost_site && !differs(told.exposure, exposure, 0.05, kLittleExposure) &&
         !differs(told.stream_worth, stream_worth, 0.04, kLittleWorth) &&
         !differs(told.paused, paused, 0.05, kFewIdle)) {
       continue;
     }
-    effects_.send(server, told = {exposure, stream_worth, lacks_one, paused, told.absent, hub});
+    effects_.send(server,
+                  told = {exposure, stream_worth, lacks_one, paused, told.absent, hub, lost_site});
   }
 }
 

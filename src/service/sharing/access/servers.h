@@ -40,8 +40,8 @@ class Servers {
   bool are_full(Rate wanted, Time now) const;
   // Whether one of the film's holders turns newcomers away for want of processor time.
   bool lack_time(const Film& film) const;
-  // Whether, with `wanted` more, the others of so many servers could take over from any one.
-  bool could_lose_one(int servers, Rate wanted) const;
+  // Whether, with `wanted` more, the other servers could take over from those of any one domain.
+  bool could_bear_a_failure(const AccessLimits& limits, Rate wanted) const;
   // Whether they could take one more of the viewers who play from flash, if all needed them.
   bool could_back_flash(Rate wanted) const;
   // The streams that they would lack for those viewers, though they gave all that they have.
@@ -70,6 +70,7 @@ class Servers {
   void pass_on(std::span<const AccessId> peers,
                const std::function<ToServer(std::vector<AccessId>)>& message_for);
   std::vector<ServerId> live_holders(TitleId title) const;
+  std::optional<ServerId> find_lost_site(const FailureDomains& domains) const;
   bool is_believed(ServerId server, Time now) const;
   void send(const Film& film, ServerId server, Position position);
 

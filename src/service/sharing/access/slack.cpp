@@ -34,18 +34,25 @@ struct Shares {
   Rate unshared;  // what its playing viewers would take if none but crowds shared
 };
 
-// What a node's peers have free of one budget, and the most that the hub would lose with any one.
+// What a node's peers have free of one budget, and the most that the hub would lose with any other
+// domain.
 struct Others {
+  DomainId own_domain;
   Rate free;
+  Rate lost_beside_own;  // with the peers of its own domain
   Rate dearest;
+  DomainId latest = own_domain;
+  Rate lost_with_latest;
 
-  void add(const Share& peer) {
+  void add(const Share& peer, DomainId domain) {
     const Rate has = std::max(Rate{}, peer.free());
     free += has;
-    dearest = std::max(dearest, peer.exposure + has);
+    if (std::exchange(latest, domain) != domain) lost_with_latest = {};
+    (domain == own_domain ? lost_beside_own : lost_with_latest) += peer.exposure + has;
+    dearest = std::max(dearest, lost_with_latest);
   }
   void test(const Share& own, BudgetSlack& slack) const {
-    slack.if_this_fails = free - own.exposure;
+    slack.if_this_fails = free - lost_beside_own - own.exposure;
     slack.if_peer_fails = free + own.free() - dearest;
   }
 };
@@ -77,10 +84,9 @@ Shares shares_of(const NodeReport& report, double sharing, bool for_newcomer) {
 
 }  // namespace
 
-Rate fair_room(Rate capacity, std::size_t peers) {
-  if (peers == 0) return {};
-  const auto others = static_cast<double>(peers);
-  const double swell = 1 + kLostSharing * (others - 1) / others;
+Rate fair_room(Rate capacity, double others) {
+  if (others == 0) return {};
+  const double swell = 1 + kLostSharing * std::max(0.0, others - 1) / others;
   return capacity * swell / (others + swell);
 }
 
@@ -103,18 +109,18 @@ Slack slack_of(const HubReports& hub, Priority priority) {
     return slack;
   }
 
-  const auto room_to_drift = [peers = hub.peers.size()](const Shares& each) {
-    return static_cast<double>(peers) * fair_room(each.link.capacity, peers) - each.unshared;
+  const auto room_to_drift = [others = hub.left_for_each_lost](const Shares& each) {
+    return others * fair_room(each.link.capacity, others) - each.unshared;
   };
   // For controls, a node that has left is one that is down.
   const bool lacks_a_node = !for_newcomer && hub.departed > Rate{};
-  Others links{.free = lacks_a_node ? hub.departed : Rate{}};
-  Others times{.free = lacks_a_node ? capacity::kAmpleProcessors : Rate{}};
+  Others links{hub.own.domain, lacks_a_node ? hub.departed : Rate{}};
+  Others times{hub.own.domain, lacks_a_node ? capacity::kAmpleProcessors : Rate{}};
   Rate to_drift = room_to_drift(own);
   for (const NodeReport& report : hub.peers) {
     const Shares peer = shares_of(report, sharing, for_newcomer);
-    links.add(peer.link);
-    times.add(peer.time);
+    links.add(peer.link, report.domain);
+    times.add(peer.time, report.domain);
     to_drift += room_to_drift(peer);
   }
   links.test(own.link, slack.link);

@@ -3,6 +3,7 @@
 #include <array>
 #include <span>
 
+#include "base/core/failure_domains.h"
 #include "service/sharing/messages.h"
 
 // The rules of a hub's account, as a function of what its nodes have reported. Every node applies
@@ -14,19 +15,22 @@ namespace kvod::sharing {
 struct NodeReport {
   const Occupancy* node = nullptr;
   Rate away;
+  DomainId domain{};
 };
 
+// Those of one domain are next to each other among the peers.
 struct HubReports {
   NodeReport own;
   std::span<const NodeReport> peers;  // one that is down reports no viewers, and its own size
   Rate departed;  // the capacity that has left the hub, which has yet to do without it
+  double left_for_each_lost = 0;  // nodes, in the worst failure
 };
 
 // What one node may still take of one budget, by each of three tests. Under zero, the test fails.
 struct BudgetSlack {
   Rate here = Rate::unlimited();           // its own viewers fit
-  Rate if_this_fails = Rate::unlimited();  // they fit in what its peers have free
-  Rate if_peer_fails = Rate::unlimited();  // so do those of the peer whose failure would be worst
+  Rate if_this_fails = Rate::unlimited();  // its domain's fit in what the others have free
+  Rate if_peer_fails = Rate::unlimited();  // so do those of the worst other domain
 
   Rate least() const { return std::min({here, if_this_fails, if_peer_fails}); }
 };
@@ -46,7 +50,8 @@ struct Slack {
 // away count at their homes for newcomers, and not at all for controls.
 Slack slack_of(const HubReports& hub, Priority priority);
 
-// The room that each of so many equal nodes would have to keep, if all were full.
-Rate fair_room(Rate capacity, std::size_t peers);
+// The room that each of some equal nodes would have to keep if all were full, where a failure
+// leaves `others` of them for each that it takes.
+Rate fair_room(Rate capacity, double others);
 
 }  // namespace kvod::sharing

@@ -17,43 +17,54 @@ Occupancy node_of(double capacity, double viewers, double processors = 1e6) {
           .sessions = viewers * capacity::kSessionWork};
 }
 
-Slack slack_at(std::size_t own, const std::vector<Occupancy>& nodes, Priority priority) {
+// Each run of `together` nodes is a domain.
+Slack slack_at(std::size_t own, const std::vector<Occupancy>& nodes, Priority priority,
+               std::size_t together = 1) {
+  const auto report_of = [&](std::size_t node) {
+    return NodeReport{.node = &nodes[node], .domain = DomainId{node / together}};
+  };
   std::vector<NodeReport> peers;
-  for (const Occupancy& node : nodes) {
-    if (&node != &nodes[own]) peers.push_back({&node});
+  for (std::size_t node = 0; node < nodes.size(); ++node) {
+    if (node != own) peers.push_back(report_of(node));
   }
-  return slack_of({.own = {&nodes[own]}, .peers = peers}, priority);
+  const double left = static_cast<double>(nodes.size() - together) / static_cast<double>(together);
+  return slack_of({.own = report_of(own), .peers = peers, .left_for_each_lost = left}, priority);
 }
 
-// Fails each node in turn, and pours its viewers into the others.
-bool bears_any_failure(const std::vector<Occupancy>& nodes) {
-  return std::ranges::all_of(nodes, [&](const Occupancy& failed) {
-    Rate left = failed.exposure;
-    for (const Occupancy& node : nodes) {
-      if (&node != &failed) left -= node.capacity - node.streams;
+// Fails each domain in turn, and pours its viewers into the others.
+bool bears_any_failure(const std::vector<Occupancy>& nodes, std::size_t together) {
+  for (std::size_t failed = 0; failed * together < nodes.size(); ++failed) {
+    Rate left;
+    for (std::size_t each = 0; each < nodes.size(); ++each) {
+      const Occupancy& node = nodes[each];
+      left += each / together == failed ? node.exposure : node.streams - node.capacity;
     }
-    return left <= Rate{};
-  });
+    if (left > Rate{}) return false;
+  }
+  return true;
 }
 
-TEST(Slack, IsLeftAtEveryNodeExactlyWhenTheHubCouldLoseAnyOne) {
+TEST(Slack, IsLeftAtEveryNodeExactlyWhenTheHubCouldLoseAnyDomain) {
   int sound = 0;
-  for (std::uint64_t seed = 1; seed <= 500; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
     Random random(seed);
     std::vector<Occupancy> nodes(2 + random.below(6));
     for (Occupancy& node : nodes) {
       const double capacity = random.between(50, 5000);
       node = node_of(capacity, random.between(0.2, 1) * capacity);
     }
-    sound += bears_any_failure(nodes) ? 1 : 0;
+    const std::size_t together = seed <= 500 ? 1 : 1 + random.below(nodes.size() / 2);
+    const bool bears = bears_any_failure(nodes, together);
+    sound += bears ? 1 : 0;
     for (std::size_t own = 0; own < nodes.size(); ++own) {
-      const Rate for_controls = slack_at(own, nodes, Priority::kControl).least_on_links();
-      ASSERT_EQ(for_controls >= Rate{}, bears_any_failure(nodes)) << seed;
-      ASSERT_LE(slack_at(own, nodes, Priority::kNewcomer).least_on_links(), for_controls) << seed;
+      const Rate for_controls = slack_at(own, nodes, Priority::kControl, together).least_on_links();
+      ASSERT_EQ(for_controls >= Rate{}, bears) << seed;
+      ASSERT_LE(slack_at(own, nodes, Priority::kNewcomer, together).least_on_links(), for_controls)
+          << seed;
     }
   }
-  EXPECT_GT(sound, 100);
-  EXPECT_LT(sound, 400);
+  EXPECT_GT(sound, 200);
+  EXPECT_LT(sound, 800);
 }
 
 TEST(Slack, OfTimeIsKeptForThePeersRealAudience) {
@@ -76,8 +87,8 @@ TEST(Slack, HoldsNoControlToTheProcessorsOfAPeerThatIsDown) {
 TEST(Slack, CountsViewersWhoAreAwayOnlyAgainstNewcomers) {
   const Occupancy own = node_of(1000, 500);
   const Occupancy down = node_of(1000, 0);
-  const std::array peers{NodeReport{&down, from_streams(600)}};
-  const HubReports hub{.own = {&own}, .peers = peers};
+  const std::array peers{NodeReport{&down, from_streams(600), DomainId{1}}};
+  const HubReports hub{.own = {&own}, .peers = peers, .left_for_each_lost = 1};
   EXPECT_LT(slack_of(hub, Priority::kNewcomer).least_on_links(), Rate{});
   EXPECT_GT(slack_of(hub, Priority::kControl).least_on_links(), Rate{});
 }

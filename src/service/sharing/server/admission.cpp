@@ -28,7 +28,8 @@ void add(Rate& sum, Rate rate) {
 Rate server_ceiling(const ServerLimits& limits) {
   capacity::Budget budget(limits.streams, kMargins);
   if (limits.servers > 1) {
-    budget.keep_for_failure(budget.ceiling(Priority::kFailover) / limits.servers);
+    budget.keep_for_failure(limits.domains.most_servers() * budget.ceiling(Priority::kFailover) /
+                            limits.servers);
   }
   return budget.ceiling(Priority::kNewcomer);
 }
@@ -46,7 +47,8 @@ Admission::Admission(ServerLimits limits, const Schedule& schedule, Streams& tra
 void Admission::set_limits(const ServerLimits& limits) {
   limits_ = limits;
   budget_.set_streams(limits.streams);
-  for_a_server_ = room_for_a_server({});
+  lost_site_ = find_lost_site();
+  for_servers_ = room_for_servers({});
   keep_room();
   review_at_ = {};
 }
@@ -60,7 +62,7 @@ void Admission::node_up(AccessId node) {
 // waiting.
 void Admission::node_down(Time now, AccessId node) {
   const Node gone = std::move(nodes_.extract(node).mapped());
-  const auto& [exposure, worth, lacks_a_server, paused, absent, hub] = gone.outlook;
+  const auto& [exposure, worth, lacks_a_server, paused, absent, hub, lost_site] = gone.outlook;
   lost_.push_back({hub, gone.alone + paused + absent, absent, now});
   keep_for_absent();
   if (exposure <= Rate{}) return;
@@ -73,9 +75,9 @@ void Admission::node_down(Time now, AccessId node) {
 // asking any server. So it may grow without bound, and only so much of it is kept from the others.
 // Nor do they wait for the part that other nodes, which take the same streams, are likely to hold.
 void Admission::keep_room() {
-  const Rate room = std::max(for_a_server_, for_a_node_);
+  const Rate room = std::max(for_servers_, for_nodes_);
   const Rate from_controls =
-      std::max(for_a_server_, std::min(held_nowhere_else_, budget_.most_kept()));
+      std::max(for_servers_, std::min(held_nowhere_else_, budget_.most_kept()));
   budget_.keep_for_failure(room + landing_, took_over_ ? room : room - from_controls);
 }
 
@@ -143,23 +145,73 @@ std::optional<Denied::Reason> Admission::objection(
   return reason;
 }
 
-// A dead server's streams go to the other holders of their titles. This one runs about as many of
-// each title as the dead one did.
-Rate Admission::room_for_a_server(const absl::flat_hash_map<TitleId, Rate>& sending) const {
+// A dead server's streams go to the holders of their titles that are left. This one runs about as
+// many of each title as each dead one did. While a site is lost, the room is for one server more.
+Rate Admission::room_for_servers(const absl::flat_hash_map<TitleId, Rate>& sending) const {
   if (limits_.servers < 2) return {};
   // Whole numbers, so that the order of a hash map cannot change the sums.
   constexpr int kParts = 840;
-  absl::flat_hash_map<ServerId, int> shares;
+  const FailureDomains each_alone;
+  const FailureDomains& domains = lost_site_ ? each_alone : limits_.domains;
+  const auto is_lost = [this](ServerId server) { return limits_.domains.of(server) == lost_site_; };
+  absl::flat_hash_map<DomainId, int> shares;
   int most = 0;
   for (const auto& [title, streams] : sending) {
-    const std::vector<ServerId> others = effects_.other_holders(title);
+    std::vector<ServerId> others = effects_.other_holders(title);
+    std::erase_if(others, is_lost);
     const auto parts = static_cast<int>(kParts * to_streams(streams));
     for (const ServerId other : others) {
-      most = std::max(most, shares[other] += parts / static_cast<int>(others.size()));
+      const DomainId domain = domains.of(other);
+      const auto left = 1 + std::ranges::count_if(others, [&](ServerId holder) {
+                          return domains.of(holder) != domain;
+                        });
+      most = std::max(most, shares[domain] += parts / static_cast<int>(left));
     }
   }
-  return std::max(budget_.ceiling(Priority::kFailover) / limits_.servers,
-                  from_streams(most) / kParts);
+  const auto lost = lost_site_ ? std::ssize(limits_.domains.servers_in(*lost_site_)) : 0;
+  const Rate even_share = domains.most_servers() * budget_.ceiling(Priority::kFailover) /
+                          static_cast<double>(limits_.servers - lost);
+  return std::max(even_share, from_streams(most) / kParts);
+}
+
+// One node's word may be only of its own path.
+std::optional<DomainId> Admission::find_lost_site() const {
+  absl::flat_hash_map<DomainId, std::size_t> witnesses;
+  for (const auto& [id, node] : nodes_) {
+    if (!node.outlook.lost_site) continue;
+    const DomainId site = limits_.domains.of(*node.outlook.lost_site);
+    const bool is_a_site = !limits_.domains.servers_in(site).empty();
+    if (is_a_site && 2 * ++witnesses[site] > nodes_.size()) return site;
+  }
+  return std::nullopt;
+}
+
+// When a node dies its buffer is lost, and each of its viewers needs a stream for a while. If its
+// site has servers too, those that are left take that on top of the lost servers' streams.
+void Admission::size_room_for_nodes(absl::flat_hash_map<AccessId, Census>& census) {
+  struct Need {
+    Rate streams;
+    Rate held_nowhere_else;
+  };
+  absl::flat_hash_map<DomainId, Need> needs;
+  for (const auto& [id, node] : nodes_) {
+    const auto [riding, alone] = census[id];
+    const Rate more = std::max(Rate{}, node.outlook.exposure - alone);
+    Need& need = needs[limits_.domains.of(id)];
+    need.streams += more;
+    if (riding > Rate{}) need.held_nowhere_else += more * to_streams(alone) / to_streams(riding);
+  }
+  for_nodes_ = held_nowhere_else_ = {};
+  for (const auto& [domain, need] : needs) {
+    const auto servers = lost_site_ ? 0 : std::ssize(limits_.domains.servers_in(domain));
+    const auto with_servers = [&](Rate streams) {
+      if (servers == 0) return streams;
+      return for_servers_ +
+             limits_.servers * streams / static_cast<double>(limits_.servers - servers);
+    };
+    for_nodes_ = std::max(for_nodes_, with_servers(need.streams));
+    held_nowhere_else_ = std::max(held_nowhere_else_, with_servers(need.held_nowhere_else));
+  }
 }
 
 absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now) {
@@ -181,31 +233,25 @@ absl::flat_hash_map<AccessId, Admission::Census> Admission::take_census(Time now
     if (sending && !stream.fills) add(by_title[stream.title], stream.rate);
     if (sending && alone) add(census[first].alone, stream.rate);
   }
-  for_a_server_ = room_for_a_server(by_title);
+  for_servers_ = room_for_servers(by_title);
   return census;
 }
 
 void Admission::review(Time now) {
   review_at_ = now + review_interval(budget_.reserved());
+  lost_site_ = find_lost_site();
   absl::flat_hash_map<AccessId, Census> census = take_census(now);
-  for_a_node_ = held_nowhere_else_ = {};
+  size_room_for_nodes(census);
   if (now >= landed_by_) landing_ = {};
   Rate paused;
   // One node's word may be only of its own path, and the others go on filling that server.
   const auto lacking = std::ranges::count_if(
       nodes_, [](const auto& entry) { return entry.second.outlook.lacks_a_server; });
-  const bool has_room = budget_.free_for(Priority::kFailover) >= for_a_server_ + budget_.pool();
+  const bool has_room = budget_.free_for(Priority::kFailover) >= for_servers_ + budget_.pool();
   took_over_ = 2 * lacking > std::ssize(nodes_) || (took_over_ && !has_room);
   for (auto& [id, node] : nodes_) {
-    // When a node dies its buffer is lost, and each of its viewers needs a stream for a while.
     const auto [riding, alone] = census[id];
     node.alone = alone;
-    const Rate more = node.outlook.exposure - alone;
-    for_a_node_ = std::max(for_a_node_, more);
-    if (riding > Rate{}) {
-      held_nowhere_else_ =
-          std::max(held_nowhere_else_, more * to_streams(alone) / to_streams(riding));
-    }
     paused += node.outlook.paused;
     const Rate old = node.repair.rate();
     const Rate free = std::min(budget_.free_for(Priority::kFailover),
@@ -242,7 +288,8 @@ Load Admission::load() const {
           .free = for_newcomers + budget_.kept_for_failure() + limits_.impairment,
           .filling = filling_,
           .lacks_time = !limits_.admits_newcomers,
-          .for_anyone = limits_.admits_newcomers ? unbooked() : Rate{}};
+          .for_anyone = limits_.admits_newcomers ? unbooked() : Rate{},
+          .for_guests = budget_.free_for(Priority::kFailover)};
 }
 
 void Admission::tell_load() {

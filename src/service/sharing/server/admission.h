@@ -66,7 +66,9 @@ class Admission {
   };
 
   absl::flat_hash_map<AccessId, Census> take_census(Time now);
-  Rate room_for_a_server(const absl::flat_hash_map<TitleId, Rate>& sending) const;
+  Rate room_for_servers(const absl::flat_hash_map<TitleId, Rate>& sending) const;
+  std::optional<DomainId> find_lost_site() const;
+  void size_room_for_nodes(absl::flat_hash_map<AccessId, Census>& census);
   void tell_load();
   void keep_room();
   bool hears_hub(AccessId hub) const;
@@ -86,8 +88,10 @@ class Admission {
   Time awaited_since_;
   Time awaited_until_ = Time::min();
   bool waiting_ = false;
-  Rate for_a_server_;
-  Rate for_a_node_;
+  std::optional<DomainId> lost_site_;  // by the word of most nodes
+  // For the failure of a domain's servers, and of its access nodes with any servers that it has.
+  Rate for_servers_;
+  Rate for_nodes_;
   Rate held_nowhere_else_;  // of that
   bool took_over_ = false;  // from a server that failed, whose streams still fill the room for that
   Rate landing_;            // what the viewers of a node that has just failed have yet to ask for
