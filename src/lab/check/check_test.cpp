@@ -284,6 +284,16 @@ TEST_F(Check, IsolationDoesNotExcuseTheViewersOfAnotherAccessNode) {
   EXPECT_EQ(broken(), "isolation");
 }
 
+TEST_F(Check, CopiesThatAreAllInOneSiteAreNoExcuseWhenItIsLost) {
+  viewer.open(0).play(10).gap(9.6).play(10).close();
+  facts->cluster.servers = 9;
+  facts->holders.begin()->second = {0, 3, 6};
+  for (const char* server : {"server:0", "server:3", "server:6"}) fail(server, 9, 18);
+  EXPECT_EQ(broken(), "");
+  facts->cluster.sites = 3;
+  EXPECT_EQ(broken(), "isolation resume");
+}
+
 TEST_F(Check, HavingNoPathToTheFilmExcusesAnyGap) {
   viewer.open(0).play(10).gap(9.6).play(10).close();
   fail("server:0", 1, 18);

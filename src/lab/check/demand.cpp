@@ -23,6 +23,13 @@ Stay stay_of(Seconds from, Seconds until, int node, Rate rate, bool hears_groups
           to_streams(rate) * (kRepair + (hears_groups ? 1 : 2))};
 }
 
+// From the scenario alone, so that a wrong idea of the sites in the nodes cannot excuse itself.
+int servers_lost_at_once(const ClusterSpec& cluster) {
+  constexpr int kFewestSites = 3;
+  if (!cluster.site_room || cluster.sites < kFewestSites) return 1;
+  return (cluster.servers + cluster.sites - 1) / cluster.sites;
+}
+
 int size_of_hub(const ClusterSpec& cluster, int hub) {
   int size = 0;
   for (int node = 0; node < cluster.access_nodes; ++node) {

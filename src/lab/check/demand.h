@@ -15,6 +15,9 @@ struct SharedDemand {
 };
 SharedDemand shared_demand(const std::vector<Stint>& stints, const ClusterSpec& cluster);
 
+// The most servers whose loss at once the cluster must keep room for.
+int servers_lost_at_once(const ClusterSpec& cluster);
+
 int size_of_hub(const ClusterSpec& cluster, int hub);
 
 }  // namespace kvod::lab

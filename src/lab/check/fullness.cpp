@@ -125,7 +125,12 @@ double Fullness::of_servers(int second, double if_restarted, const std::vector<i
     ++working;
   }
   if (working == 0) return kUnknown;
-  const double left = left_of(working, static_cast<int>(holders.size()));
+  double left = left_of(working, static_cast<int>(holders.size()));
+  // A site takes its share of the holders with it.
+  if (const int lost = servers_lost_at_once(facts_.cluster);
+      lost > 1 && working == std::ssize(holders)) {
+    left = std::min(left, working * (1 - static_cast<double>(lost) / facts_.cluster.servers));
+  }
   // An access node may fail instead, and its viewers then lose what it holds for them.
   double from_a_node = if_restarted;
   for (int node = 0; node < facts_.cluster.access_nodes && working == std::ssize(holders); ++node) {

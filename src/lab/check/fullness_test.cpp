@@ -10,13 +10,13 @@ using Kind = Command::Kind;
 // Nodes that all say that they have no room.
 class Room : public Check {
  protected:
-  void servers_send(double streams) {
+  void servers_send(double streams, int servers = 3) {
     recording.usage.clear();
     for (Seconds t = 0; t < 30; ++t) {
       for (const int index : {0, 1}) {
         recording.usage.push_back({.t = t, .node = {Role::kAccess, index}, .room = 0});
       }
-      for (const int index : {0, 1, 2}) {
+      for (int index = 0; index < servers; ++index) {
         recording.usage.push_back({.t = t,
                                    .node = {Role::kServer, index},
                                    .streams = streams,
@@ -93,6 +93,26 @@ TEST_F(Room, ARefusalNeedsAClusterThatIsNotFarFromFull) {
   servers_send(400);
   fail("server:0", 0.9, 1);
   EXPECT_EQ(broken(), "") << "the room that was kept for a failure was needed a moment later";
+}
+
+TEST_F(Room, ForASiteCountsOnlyIfThereAreThreeAndItIsToBeKept) {
+  viewer.note(Open{"film-1", 0})
+      .note(Refused{"the service is full"})
+      .wait(5)
+      .open(0)
+      .play(4)
+      .close();
+  facts->holders["film-1"] = {0, 1, 2, 3, 4, 5};
+  for (const auto& [sites, room, streams, expected] : {std::tuple{3, true, 340, ""},
+                                                       {3, true, 300, "refusal"},
+                                                       {3, false, 340, "refusal"},
+                                                       {2, true, 340, "refusal"},
+                                                       {0, true, 340, "refusal"}}) {
+    facts->cluster.sites = sites;
+    facts->cluster.site_room = room;
+    servers_send(streams, 6);
+    EXPECT_EQ(broken(), expected) << sites << " sites, " << streams << " streams";
+  }
 }
 
 TEST_F(Room, ASynchBufferThatHoldsLessThanASecondForEachStreamIsFull) {

@@ -115,6 +115,14 @@ class Judge {
     return lab::size_of_hub(facts_->cluster, facts_->cluster.hub_of(node));
   }
 
+  // Whether their loss is one failure, which copies must be spread to outlast.
+  bool are_of_one_site(const std::set<int>& servers) const {
+    if (!facts_ || facts_->cluster.sites < 2) return false;
+    std::set<std::optional<int>> sites;
+    for (const int server : servers) sites.insert(facts_->cluster.site_of({Role::kServer, server}));
+    return sites.size() == 1;
+  }
+
   bool no_path_at(Seconds t, const Suspicion& suspicion) const {
     std::set<int> servers;
     std::set<int> access_nodes;
@@ -129,7 +137,7 @@ class Judge {
     }
     const std::vector<int>* holders = holders_of(suspicion.title);
     const std::size_t copies = holders != nullptr ? holders->size() : Title::kUsualCopies;
-    return servers.size() >= copies ||
+    return (servers.size() >= copies && !are_of_one_site(servers)) ||
            (!access_nodes.empty() && access_nodes.size() >= size_of_hub(suspicion.nodes.back()));
   }
 
@@ -293,9 +301,10 @@ class Judge {
     }
     // An access node says so only once its door is shut, and this newcomer had passed that.
     if (node.role == Role::kAccess) return strain >= kFull;
-    // A server keeps time for its part of another's streams.
+    // A server keeps time for its part of a failure's streams.
     const int servers = facts_->cluster.servers;
-    return said_so && strain * servers / std::max(1, servers - 1) >= kFull;
+    return said_so &&
+           strain * servers / std::max(1, servers - servers_lost_at_once(facts_->cluster)) >= kFull;
   }
 
   // One holder with time is enough for a newcomer. A history does not say which access node
