@@ -22,7 +22,8 @@ bool overlap(const Order& one, const Order& other) {
   return one.from_ms() < other.until_ms() && other.from_ms() < one.until_ms();
 }
 
-// A feed that names a recorder's address is that one's. Otherwise the least busy come first.
+// A feed that names a recorder's address is that one's. Otherwise those in another site come first,
+// and then the least busy.
 void deal_feeds(const Wish& wish, const Recorders& recorders, std::span<const Order> others,
                 Order& order) {
   if (recorders.empty()) throw UsageError("the cluster file has no [[recorder]]");
@@ -47,11 +48,15 @@ void deal_feeds(const Wish& wish, const Recorders& recorders, std::span<const Or
     for (const Order::Feed& feed : other.feeds()) busy[feed.recorder()] += overlap(order, other);
   }
   Recorders free = recorders;
+  std::string taken_site;
   for (const std::string& url : urls) {
     const Address address = FeedUrl::parse(url).address;
     const auto chosen = std::ranges::min_element(free, {}, [&](const auto& recorder) {
-      return std::pair(recorder.second != address.ip, busy[recorder.first]);
+      const auto& [ip, site] = recorder.second;
+      return std::tuple(ip != address.ip, !site.empty() && site == taken_site,
+                        busy[recorder.first]);
     });
+    taken_site = chosen->second.site;
     Order::Feed& feed = *order.add_feeds();
     feed.set_recorder(chosen->first);
     feed.set_url(url);

@@ -18,7 +18,11 @@ struct Wish {
   double stream_kbps = 0;
 };
 
-using Recorders = std::map<std::uint32_t, std::uint32_t>;  // each one's IP address, by its id
+struct RecorderEntry {
+  std::uint32_t ip = 0;
+  std::string site;  // may be empty
+};
+using Recorders = std::map<std::uint32_t, RecorderEntry>;  // by id
 
 // With no I/O: the order, but for its id, its key and its film's id. `others` are those in the
 // store.

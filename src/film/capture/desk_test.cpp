@@ -14,12 +14,20 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 const Date kNow = to_date(1'800'000'000);
-const Recorders kRecorders{{0, 0x0A000001}, {1, 0x0A000002}, {2, 0x0A000003}};
+const Recorders kRecorders{{0, {0x0A000001}}, {1, {0x0A000002}}, {2, {0x0A000003}}};
 
 std::vector<std::uint32_t> recorders_of(const Order& order) {
   std::vector<std::uint32_t> ids;
   for (const Order::Feed& feed : order.feeds()) ids.push_back(feed.recorder());
   return ids;
+}
+
+TEST(Desk, GivesAGroupToRecordersInTwoSitesThoughOneIsBusier) {
+  const Recorders recorders{{0, {1, "north"}}, {1, {2, "north"}}, {2, {3, "south"}}};
+  const std::vector first{draft_order({{"udp://239.1.1.1:5000"}, "a"}, recorders, {}, kNow)};
+  EXPECT_THAT(recorders_of(first[0]), testing::ElementsAre(0, 2));
+  EXPECT_THAT(recorders_of(draft_order({{"udp://239.1.1.1:5000"}, "b"}, recorders, first, kNow)),
+              testing::ElementsAre(1, 2));
 }
 
 TEST(Desk, GivesAGroupToTheTwoLeastBusyRecorders) {

@@ -6,6 +6,7 @@
 #include "base/os/entropy.h"
 #include "film/capture/cut/format.h"
 #include "film/capture/duty.h"
+#include "film/capture/spread.h"
 #include "film/recording/proposal.h"
 #include "film/recording/remote_log.h"
 #include "film/recording/seating.h"
@@ -31,6 +32,24 @@ Request roll_call(std::uint64_t term) {
   return request;
 }
 
+// The answers of the best that do answer, up to `wanted` of them.
+std::map<ServerId, Reply> call_candidates(TitleId title, std::size_t wanted,
+                                          const Directory& directory, const auth::Keys& keys) {
+  std::map<ServerId, Reply> present;
+  std::set<ServerId> chosen;
+  std::set<ServerId> silent;
+  while (chosen.size() < wanted) {
+    std::vector<ServerId> candidates = rank_candidates(directory, title, chosen);
+    std::erase_if(candidates, [&](ServerId server) { return silent.contains(server); });
+    if (candidates.empty()) break;
+    const ServerId server = candidates.front();
+    const std::optional<Reply> reply = ask(server, directory, keys, title, roll_call(0));
+    (reply ? chosen : silent).insert(server);
+    if (reply) present[server] = *reply;
+  }
+  return present;
+}
+
 }  // namespace
 
 Order settle_format(const Order& order, const Format& format, const Site& site,
@@ -49,13 +68,8 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
   const Directory directory = catalog.read_servers();
   const std::size_t wanted =
       std::min(std::max(directory.servers.size(), site.cluster.servers), Title::kUsualCopies);
-  std::map<ServerId, Reply> present;
-  for (const ServerId server : directory.rank_servers(title)) {
-    if (present.size() == wanted) break;
-    if (const auto reply = ask(server, directory, site.cluster.keys, title, roll_call(0))) {
-      present[server] = *reply;
-    }
-  }
+  const std::map<ServerId, Reply> present =
+      call_candidates(title, wanted, directory, site.cluster.keys);
   // No log that was called before the order had a format can have forgotten a vote.
   Orders orders(site.cluster.store, stop);
   const std::optional<Order> stored = orders.find(order.id());
@@ -91,7 +105,7 @@ Order settle_format(const Order& order, const Format& format, const Site& site,
   }
   // One that is away keeps a place, and is seated once it is back.
   for (const Directory* known : {&directory, &site.in_file}) {
-    for (const ServerId server : known->rank_servers(title)) {
+    for (const ServerId server : rank_candidates(*known, title, voters)) {
       if (voters.size() < wanted) voters.insert(server);
     }
   }
@@ -107,7 +121,10 @@ void replace_voter(const Order& order, ServerId absent, const Site& site,
                    const std::stop_token& stop) {
   const TitleId title{order.id()};
   const Directory directory = store::Catalog(site.cluster.store).read_servers();
-  for (const ServerId server : directory.rank_servers(title)) {
+  std::set<ServerId> staying;
+  for (const std::uint32_t voter : order.voters()) staying.insert(ServerId{voter});
+  staying.erase(absent);
+  for (const ServerId server : rank_candidates(directory, title, staying)) {
     if (std::ranges::count(order.voters(), raw(server)) > 0) continue;
     const auto told = directory.inventories.find(server);
     if (told != directory.inventories.end() && told->second->leaving) continue;

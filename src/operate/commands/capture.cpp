@@ -70,7 +70,7 @@ capture::Order place_order(CaptureOptions& options, const cluster::Cluster& clus
   options.wish.stream_kbps = cluster.budgets.bitrate_kbps;
   capture::Recorders recorders;
   for (const cluster::Node& node : cluster.all(cluster::Role::kRecorder)) {
-    recorders[node.name.id] = node.address.ip;
+    recorders[node.name.id] = {node.address.ip, node.site};
   }
   return desk.order(options.wish, recorders);
 }
