@@ -41,9 +41,11 @@ nlohmann::json AdminClient::get(const Node& node, const std::string& path,
   return answer_of(node, impatient(*client).Get(path, query, httplib::Headers()));
 }
 
-nlohmann::json AdminClient::post(const Node& node, const std::string& path) const {
+nlohmann::json AdminClient::post(const Node& node, const std::string& path,
+                                 const Query& query) const {
   const auto client = http::make_client(node.second_address(), secret_);
-  return answer_of(node, impatient(*client).Post(path, "", "application/json"));
+  const std::string target = query.empty() ? path : httplib::append_query_params(path, query);
+  return answer_of(node, impatient(*client).Post(target, "", "application/json"));
 }
 
 nlohmann::json ask_troubles(const Node& gateway) {

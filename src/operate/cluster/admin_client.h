@@ -18,7 +18,7 @@ class AdminClient {
   explicit AdminClient(const auth::Keys& keys) : secret_(auth::admin_secret(keys)) {}
 
   nlohmann::json get(const Node& node, const std::string& path, const Query& query = {}) const;
-  nlohmann::json post(const Node& node, const std::string& path) const;
+  nlohmann::json post(const Node& node, const std::string& path, const Query& query = {}) const;
 
  private:
   KeyRing secret_;

@@ -71,6 +71,34 @@ void add_sessions(CLI::App& app) {
   });
 }
 
+// What one argument of `kvod drain` names.
+struct Drainee {
+  enum class Kind : std::uint8_t { kNode, kSite, kHub };
+
+  static Drainee parse(const cluster::Cluster& cluster, std::string_view text) {
+    const std::string name(text.substr(text.find(':') + 1));
+    if (text.starts_with("site:")) {
+      return {Kind::kSite, upkeep::streaming_nodes_of_site(cluster, name)};
+    }
+    if (text.starts_with("hub:")) {
+      return {Kind::kHub, upkeep::nodes_of_hub(cluster, name)};
+    }
+    return {Kind::kNode, {cluster.node(cluster::NodeName::parse(text))}};
+  }
+
+  // An outcome for each node.
+  Json drain(const cluster::Cluster& cluster, const std::optional<std::string>& into,
+             const upkeep::DrainOptions& options) const {
+    const cluster::Node& first = nodes.front();
+    if (kind == Kind::kSite) return upkeep::drain_site(cluster, first.site, options);
+    if (kind == Kind::kHub) return upkeep::drain_hub(cluster, first.hub, into.value(), options);
+    return Json::array({upkeep::drain(cluster, first.name, options)});
+  }
+
+  Kind kind = Kind::kNode;
+  std::vector<cluster::Node> nodes;
+};
+
 void add_drain(CLI::App& app) {
   const Command command(app, "drain", "Move a node's work to its peers, unnoticed by viewers");
   const auto names = std::make_shared<std::vector<std::string>>();
@@ -84,41 +112,61 @@ void add_drain(CLI::App& app) {
   CLI::Option* undo = command.app->add_flag("--undo")
                           ->description("Have it take work again")
                           ->excludes(restart, remove);
+  const auto into = std::make_shared<std::optional<std::string>>();
+  command.app->add_option("--into", *into, "The hub that takes the viewers of hub:NAME")
+      ->excludes(restart, remove, undo);
   command.app->add_flag("--force", options->force,
                         "Even if a peer is unhealthy, there is none, or a film has no other copy");
   command.app->add_option("--timeout-s", options->patience, "For each step")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 1e6));
   CLI::App& which = *command.app->add_option_group("Which nodes")->require_option(1);
-  which.add_option("node", *names, "Such as server:0 or access:1; one after another");
+  which.add_option("node", *names,
+                   "Such as server:0, access:1, site:north or hub:east; one after another");
   which.add_flag("--all")
       ->description("Every server and access node: a rolling restart")
       ->needs(restart);
   command.app->callback([=] {
     const cluster::Cluster cluster = command.load_cluster();
-    std::vector<cluster::Node> nodes;
-    for (const std::string& name : *names) {
-      nodes.push_back(cluster.node(cluster::NodeName::parse(name)));
+    std::vector<Drainee> drainees;
+    for (const std::string& name : *names) drainees.push_back(Drainee::parse(cluster, name));
+    if (names->empty()) {
+      for (const cluster::Node& node : cluster.streaming_nodes())
+        drainees.push_back({.nodes = {node}});
+    }
+    for (const Drainee& each : drainees) {
+      const bool is_hub = each.kind == Drainee::Kind::kHub;
+      if (*remove && each.kind != Drainee::Kind::kNode)
+        throw UsageError("--remove is for single servers");
+      if (!*undo && is_hub != into->has_value()) {
+        throw UsageError("hub:NAME and --into go together: its viewers move to that other hub");
+      }
     }
     const auto say = [&](const std::string& line) {
       if (!command.wants_json()) fmt::print("{}\n", line);
       std::fflush(stdout);
     };
     Json done = Json::array();
-    for (const cluster::Node& node : nodes.empty() ? cluster.streaming_nodes() : nodes) {
-      const std::string name = node.name.to_string();
+    for (const Drainee& each : drainees) {
       if (*undo) {
-        done.push_back(upkeep::undrain(cluster, node.name, options->patience));
-        say(name + " takes work again");
+        for (const cluster::Node& node : each.nodes) {
+          done.push_back(upkeep::undrain(cluster, node.name, options->patience));
+          say(node.name.to_string() + " takes work again");
+        }
       } else if (*remove) {
-        done.push_back(upkeep::remove_server(cluster, node.name, *options, [&](std::size_t films) {
-          say(fmt::format("{}: {} films are still to be copied", name, films));
-        }));
+        const std::string name = each.nodes.front().name.to_string();
+        done.push_back(upkeep::remove_server(
+            cluster, each.nodes.front().name, *options, [&](std::size_t films) {
+              say(fmt::format("{}: {} films are still to be copied", name, films));
+            }));
         say(name + " is no longer needed. Stop it, and take its line out of the cluster file");
       } else {
-        done.push_back(upkeep::drain(cluster, node.name, *options));
-        say(fmt::format("{} drained in {:.1f} s{}", name, done.back()["drained_s"].get<double>(),
-                        options->restart ? ", and is back" : ""));
+        for (const Json& outcome : each.drain(cluster, *into, *options)) {
+          done.push_back(outcome);
+          say(fmt::format("{} drained in {:.1f} s{}", outcome["node"].get<std::string>(),
+                          outcome["drained_s"].get<double>(),
+                          options->restart ? ", and is back" : ""));
+        }
       }
     }
     command.conclude({{"nodes", done}}, "");

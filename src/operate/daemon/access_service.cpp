@@ -33,6 +33,10 @@ std::vector<ServiceGroup> service_groups_of(const Shell& shell) {
   return groups;
 }
 
+Directory::AccessEntry entry_in_file(const Shell& shell) {
+  return shell.cluster.directory().access_nodes.at(AccessId{shell.node.name.id});
+}
+
 access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings& findings) {
   const cluster::Budgets& budgets = shell.cluster.budgets;
   return {
@@ -59,6 +63,8 @@ Json figures_of(const sharing::AccessFigures& policy) {
           {"absent_viewers", policy.absent_viewers},
           {"waiting_controls", policy.waiting_controls},
           {"reserved_streams", to_streams(policy.reserved_streams)},
+          {"starting_streams", to_streams(policy.starting_streams)},
+          {"exposure", to_streams(policy.exposure)},
           {"feeds", policy.feeds},
           {"buffered", to_stream_seconds(policy.buffered)},
           {"stream_worth", policy.stream_worth},
@@ -135,8 +141,7 @@ class AccessService final : public Service {
         findings_(shell.node.folder),
         node_(config_of(shell, flash_.get(), findings_.kept()), shell.directory(), shell.network(),
               store_),
-        enrolment_(shell.store, AccessId{shell.node.name.id},
-                   shell.cluster.directory().access_nodes.at(AccessId{shell.node.name.id}),
+        enrolment_(shell.store, AccessId{shell.node.name.id}, entry_in_file(shell),
                    to_duration(shell.cluster.gone_after_s)) {
     if (flash_) flash_->steer(node_);
   }
@@ -156,7 +161,15 @@ class AccessService final : public Service {
       spdlog::warn("draining with the keys that it started with: {}", error.what());
     }
   }
-  void undrain() override { node_.undrain(); }
+  void join_hub(const std::string& hub) override {
+    Directory::AccessEntry entry = entry_in_file(shell_);
+    entry.hub = hub;
+    enrolment_.amend(entry);
+  }
+  void undrain() override {
+    node_.undrain();
+    enrolment_.amend(entry_in_file(shell_));
+  }
   void set_budget(double streams) override { node_.set_budget(from_streams(streams)); }
   void note_strain(Time now, double share) override {
     node_.note_strain(now, share);
@@ -185,6 +198,7 @@ class AccessService final : public Service {
         {"sessions_refused", status.sessions_refused},
         {"boxes", json_of(status.boxes)},
         {"hub", shell_.node.hub},
+        {"hub_nodes", shell_.directory().hub_of(AccessId{shell_.node.name.id})},
         {"service_groups", json_of(status.service_groups)},
         {"flash", flash_ ? flash_->describe(*status.flash) : Json()},
         {"policy", figures_of(status.policy)},

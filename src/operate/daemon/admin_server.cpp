@@ -167,6 +167,14 @@ void AdminServer::add_service_routes() {
   add_order("/leave", "giving up its films",
             [](Service& service, Time) { service.give_up_films(); });
   add_order("/undrain", "taking work again", [](Service& service, Time) { service.undrain(); });
+  http_->Post("/join", [this](const Request& request, Response& response) {
+    const std::string hub = request.get_param_value("hub");
+    spdlog::info("joining the hub {:?}, as {} asked", hub, request.remote_addr);
+    reply(response, 200, ask([this, hub](Time now) {
+            subject_.service->join_hub(hub);
+            return subject_.status(now);
+          }));
+  });
   http_->Post("/budget", [this](const Request& request, Response& response) {
     using cluster::Budgets;
     const std::optional<double> streams = parse<double>(request.get_param_value("streams"));

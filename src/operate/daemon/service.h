@@ -25,7 +25,8 @@ class Service {
   virtual wire::Endpoint& endpoint() = 0;
   virtual void drain(Time now) = 0;
   virtual void give_up_films() {}
-  virtual void undrain() = 0;  // undoes both
+  virtual void join_hub(const std::string& /*hub*/) {}  // so that its boxes learn of those nodes
+  virtual void undrain() = 0;                           // undoes all three
   virtual void set_budget(double streams) = 0;
   // With the titles that have been put or erased, which leaves out the generated ones.
   virtual void directory_changed(const std::vector<TitleId>& /*titles*/) {}

@@ -13,6 +13,7 @@
 #include "film/recording/proposal.h"
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
+#include "operate/upkeep/site_loss.h"
 #include "operate/upkeep/survey.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/catalog/claim.h"
@@ -107,9 +108,10 @@ void require_sound_peers(const cluster::AdminClient& admin, const std::vector<No
 }
 
 // Admission keeps that room, but a budget may have been lowered since. Starts count as reserved, so
-// they are given time to pass.
+// they are given time to pass. `needed` is the figure in each node's status that must fit.
 void require_room_at_peers(const cluster::AdminClient& admin, const std::vector<Node>& peers,
-                           const Node& node) {
+                           const std::vector<Node>& nodes, const std::string& name,
+                           const char* needed) {
   constexpr Seconds kStartsPassIn = 10;
   constexpr double kLeastLease = 0.001;  // one stream may be several viewers of small titles
   const Json::json_pointer reserved("/policy/reserved_streams");
@@ -119,29 +121,34 @@ void require_room_at_peers(const cluster::AdminClient& admin, const std::vector<
     for (const Json& peer : ask_status(admin, peers)) {
       free += peer.value("capacity", 0.0) - peer.value(reserved, 0.0);
     }
-    const Json own = admin.get(node, "/status");
-    return own.value(reserved, 0.0) <= free && own.value(only_on_flash, 0.0) < kLeastLease;
+    return std::ranges::all_of(nodes, [&](const Node& node) {
+      const Json own = admin.get(node, "/status");
+      free -= own.value(Json::json_pointer(needed), 0.0);
+      return free >= 0 && own.value(only_on_flash, 0.0) < kLeastLease;
+    });
   };
   await(fits, kStartsPassIn,
         fmt::format("its peers or the servers have no room for its viewers, so {} is not drained; "
                     "--force goes ahead",
-                    node.name.to_string()));
+                    name));
 }
 
 // Nothing shows beforehand that boxes can reach the peers. If they cannot, newcomers have no node
 // for as long as this one drains. It asks all its boxes to move within 10 s.
-void undo_unless_viewers_move(const cluster::AdminClient& admin, const Node& node, int viewers,
-                              Seconds patience) {
+void undo_unless_viewers_move(const cluster::AdminClient& admin, const std::vector<Node>& nodes,
+                              const std::string& name, int viewers, Seconds patience) {
   constexpr Seconds kMostMoveIn = 30;
   const auto have_moved = [&] {
-    return 2 * admin.get(node, "/status").value("sessions", 0) <= viewers;
+    int left = 0;
+    for (const Node& node : nodes) left += admin.get(node, "/status").value("sessions", 0);
+    return 2 * left <= viewers;
   };
   if (comes_true(have_moved, std::min(patience, kMostMoveIn))) return;
-  admin.post(node, "/undrain");
+  for (const Node& node : nodes) admin.post(node, "/undrain");
   throw Error(
       "most viewers of {} have not moved, so it no longer drains: check that boxes can reach its "
       "peers; --force goes ahead",
-      node.name.to_string());
+      name);
 }
 
 // The servers whose copies can be counted on. The store also lists those that died a while ago.
@@ -225,47 +232,173 @@ void require_no_vote(const cluster::Cluster& cluster, ServerId server) {
   }
 }
 
+// Empty if it could be lost now.
+std::string harm_of_losing(const cluster::Cluster& cluster, const std::string& site) {
+  for (const Json& judged : judge_sites(cluster, survey(cluster).at("nodes"))) {
+    if (judged["name"] == site) return judged["why"];
+  }
+  throw UsageError("{} has no site \"{}\"", cluster.file.string(), site);
+}
+
+// If its whole site could be lost, it does not matter how the others there are.
+std::vector<Node> peers_counted_on(const cluster::Cluster& cluster, const Node& node) {
+  std::vector<Node> peers = peers_of(cluster, node);
+  if (!node.site.empty() && harm_of_losing(cluster, node.site).empty()) {
+    std::erase_if(peers, [&](const Node& peer) { return peer.site == node.site; });
+  }
+  return peers;
+}
+
+// It lasts from the look at the peers until the nodes say that they are draining, so that the next
+// drain sees that.
+void await_turn(std::optional<store::Claim>& turn, const cluster::Cluster& cluster,
+                Seconds patience) {
+  await([&] { return turn.emplace(cluster::store_config(cluster), kDrainClaim).is_ours(); },
+        patience, "another drain has not yet begun");
+}
+
+// Returns an outcome for each node.
+Json drain_together(const cluster::AdminClient& admin, const std::vector<Node>& nodes,
+                    const std::string& name, const DrainOptions& options,
+                    std::optional<store::Claim>& turn) {
+  const Time start = io::Loop::now();
+  std::vector<Json> before;
+  int viewers = 0;
+  for (const Node& node : nodes) {
+    viewers += before.emplace_back(admin.post(node, "/drain")).value("sessions", 0);
+  }
+  turn.reset();
+  if (viewers > 0 && !options.force) {
+    undo_unless_viewers_move(admin, nodes, name, viewers, options.patience);
+  }
+  Json outcomes = Json::array();
+  for (const Node& node : nodes) {
+    await([&] { return admin.get(node, "/status")["drained"].get<bool>(); }, options.patience,
+          fmt::format("{} still has work; it goes on draining", node.name.to_string()));
+    outcomes.push_back({{"node", node.name.to_string()},
+                        {"drained_s", to_seconds(io::Loop::now() - start)},
+                        {"restarted", options.restart}});
+  }
+  if (!options.restart) return outcomes;
+
+  for (const Node& node : nodes) admin.post(node, "/stop");
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    // The old process says that it is draining, so only the new one can be healthy.
+    await(
+        [&] {
+          return cluster::is_healthy(nodes[i]) &&
+                 links_of(admin.get(nodes[i], "/status")) >= links_of(before[i]);
+        },
+        options.patience, fmt::format("{} has stopped and is not back", nodes[i].name.to_string()));
+  }
+  return outcomes;
+}
+
+// Each node knows only the service groups of the hub in which it started.
+void require_no_service_group(const cluster::Cluster& cluster, const std::string& hub,
+                              const std::string& into) {
+  const auto group = std::ranges::find(cluster.service_groups, hub, &ServiceGroup::hub);
+  if (group == cluster.service_groups.end()) return;
+  throw Error(
+      "the nodes of hub \"{1}\" would not keep service group \"{0}\" within its budget: give it "
+      "that hub in the cluster file, and restart them first; --force goes ahead",
+      group->name, into);
+}
+
+// Returns once every one of them counts all the others as its peers.
+void join_hub(const cluster::AdminClient& admin, const std::vector<Node>& nodes,
+              const std::vector<Node>& hosts, Seconds patience) {
+  const std::string& hub = hosts.front().hub;
+  for (const Node& node : nodes) admin.post(node, "/join", {{"hub", hub}});
+  const auto lists = [](const Json& status, const std::vector<Node>& others) {
+    const auto listed = status.value("hub_nodes", std::vector<std::uint32_t>());
+    return std::ranges::all_of(
+        others, [&](const Node& other) { return std::ranges::count(listed, other.name.id) > 0; });
+  };
+  const auto have_joined = [&] {
+    const auto knows_them = [&](const Json& host) { return lists(host, nodes); };
+    return std::ranges::all_of(ask_status(admin, nodes), knows_them) &&
+           std::ranges::any_of(ask_status(admin, hosts), knows_them);
+  };
+  if (comes_true(have_joined, patience)) return;
+  for (const Node& node : nodes) admin.post(node, "/undrain");
+  throw Error("after {} s, the nodes have not joined hub \"{}\"; see `kvod status`", patience, hub);
+}
+
 }  // namespace
+
+std::vector<Node> streaming_nodes_of_site(const cluster::Cluster& cluster,
+                                          const std::string& site) {
+  std::vector<Node> nodes = cluster.streaming_nodes();
+  std::erase_if(nodes, [&](const Node& node) { return site.empty() || node.site != site; });
+  if (!nodes.empty()) return nodes;
+  throw UsageError("{} has no server or access node in site \"{}\"", cluster.file.string(), site);
+}
+
+std::vector<Node> nodes_of_hub(const cluster::Cluster& cluster, const std::string& hub) {
+  std::vector<Node> nodes = cluster.all(Role::kAccess);
+  std::erase_if(nodes, [&](const Node& node) { return node.hub != hub; });
+  if (!nodes.empty()) return nodes;
+  throw UsageError("{} has no access node in hub \"{}\"", cluster.file.string(), hub);
+}
 
 Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainOptions& options) {
   const Node& node = streaming_node(cluster, name);
   const cluster::AdminClient admin(cluster::load_keys(cluster));
-  // From the look at its peers until it says that it is draining, so that the next one sees that.
   std::optional<store::Claim> turn;
   if (!options.force) {
     // Once before the store is asked too, since the peers can say what is wrong with it or the
     // keys.
-    require_sound_peers(admin, peers_of(cluster, node), node);
-    await([&] { return turn.emplace(cluster::store_config(cluster), kDrainClaim).is_ours(); },
-          options.patience, "another drain has not yet begun");
-    require_sound_peers(admin, peers_of(cluster, node), node);
+    require_sound_peers(admin, peers_counted_on(cluster, node), node);
+    await_turn(turn, cluster, options.patience);
+    const std::vector<Node> peers = peers_counted_on(cluster, node);
+    require_sound_peers(admin, peers, node);
     if (name.role == Role::kServer) require_other_copies(cluster, admin, node);
     if (name.role == Role::kServer) require_other_voters(cluster, node);
-    if (name.role == Role::kAccess) require_room_at_peers(admin, peers_of(cluster, node), node);
+    if (name.role == Role::kAccess) {
+      require_room_at_peers(admin, peers, {node}, name.to_string(), "/policy/reserved_streams");
+    }
   }
+  return drain_together(admin, {node}, name.to_string(), options, turn).front();
+}
 
-  const Time start = io::Loop::now();
-  const Json before = admin.post(node, "/drain");
-  turn.reset();
-  if (name.role == Role::kAccess && !options.force) {
-    undo_unless_viewers_move(admin, node, before.at("sessions"), options.patience);
+// One that is down has no work to hand over.
+Json drain_site(const cluster::Cluster& cluster, const std::string& site,
+                const DrainOptions& options) {
+  const std::vector<Node> nodes = possibly_running(streaming_nodes_of_site(cluster, site));
+  const std::string name = fmt::format("site \"{}\"", site);
+  const auto require_no_harm = [&] {
+    const std::string harm = harm_of_losing(cluster, site);
+    if (!harm.empty()) throw Error("{} is not drained: {}; --force goes ahead", name, harm);
+  };
+  std::optional<store::Claim> turn;
+  if (!options.force) {
+    require_no_harm();
+    await_turn(turn, cluster, options.patience);
+    require_no_harm();
   }
-  await([&] { return admin.get(node, "/status")["drained"].get<bool>(); }, options.patience,
-        fmt::format("{} still has work; it goes on draining", name.to_string()));
-  Json outcome{{"node", name.to_string()},
-               {"drained_s", to_seconds(io::Loop::now() - start)},
-               {"restarted", options.restart}};
-  if (!options.restart) return outcome;
+  return drain_together(cluster::AdminClient(cluster::load_keys(cluster)), nodes, name, options,
+                        turn);
+}
 
-  admin.post(node, "/stop");
-  // The old process says that it is draining, so only the new one can be healthy.
-  await(
-      [&] {
-        return cluster::is_healthy(node) &&
-               links_of(admin.get(node, "/status")) >= links_of(before);
-      },
-      options.patience, fmt::format("{} has stopped and is not back", name.to_string()));
-  return outcome;
+Json drain_hub(const cluster::Cluster& cluster, const std::string& hub, const std::string& into,
+               const DrainOptions& options) {
+  const std::vector<Node> nodes = possibly_running(nodes_of_hub(cluster, hub));
+  const std::vector<Node> hosts = nodes_of_hub(cluster, into);
+  const std::string name = fmt::format("hub \"{}\"", hub);
+  if (hub == into) throw UsageError("{} cannot be drained into itself", name);
+  if (nodes.empty()) return Json::array();
+  const cluster::AdminClient admin(cluster::load_keys(cluster));
+  std::optional<store::Claim> turn;
+  if (!options.force) {
+    require_no_service_group(cluster, hub, into);
+    await_turn(turn, cluster, options.patience);
+    require_sound_peers(admin, hosts, nodes.front());
+    // Viewers of different nodes share less once they have moved, so their reservations count.
+    require_room_at_peers(admin, hosts, nodes, name, "/policy/exposure");
+  }
+  join_hub(admin, nodes, hosts, options.patience);
+  return drain_together(admin, nodes, name, options, turn);
 }
 
 Json remove_server(const cluster::Cluster& cluster, cluster::NodeName name,

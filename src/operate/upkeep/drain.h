@@ -20,6 +20,18 @@ struct DrainOptions {
 nlohmann::json drain(const cluster::Cluster& cluster, cluster::NodeName name,
                      const DrainOptions& options);
 
+// The same for all of a site's servers and access nodes at once, if the site could be lost. It
+// returns a list.
+nlohmann::json drain_site(const cluster::Cluster& cluster, const std::string& site,
+                          const DrainOptions& options);
+// The same for a hub's access nodes, which join the hub `into` so that their boxes learn of it.
+nlohmann::json drain_hub(const cluster::Cluster& cluster, const std::string& hub,
+                         const std::string& into, const DrainOptions& options);
+// The nodes that those two drain. They throw UsageError if there is none.
+std::vector<cluster::Node> streaming_nodes_of_site(const cluster::Cluster& cluster,
+                                                   const std::string& site);
+std::vector<cluster::Node> nodes_of_hub(const cluster::Cluster& cluster, const std::string& hub);
+
 // Has other servers copy all of a server's films, while it goes on serving them, and then drains
 // it. `waiting` is told how many are still to go, whenever that changes. Patience is for each of
 // them.
@@ -27,7 +39,7 @@ nlohmann::json remove_server(const cluster::Cluster& cluster, cluster::NodeName 
                              const DrainOptions& options,
                              const std::function<void(std::size_t films)>& waiting);
 
-// Undoes either, at any stage, and returns {node} once the node is healthy.
+// Undoes any of these for one node, at any stage, and returns {node} once the node is healthy.
 nlohmann::json undrain(const cluster::Cluster& cluster, cluster::NodeName name, Seconds patience);
 
 }  // namespace kvod::upkeep

@@ -10,6 +10,7 @@
 #include "base/core/timecode.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/quality.h"
+#include "operate/upkeep/site_loss.h"
 #include "service/store/backup/whole_groups.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/etcd/health.h"
@@ -299,6 +300,7 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
 // again. If the cluster file no longer has that peer, no node is unwell meanwhile.
 Json survey_with_titles(const cluster::Cluster& cluster) {
   Json found = survey(cluster);
+  found["sites"] = judge_sites(cluster, found["nodes"]);
   if (!found["healthy"]) return found;
   try {
     require_listed_recorders(cluster, found["nodes"]);
@@ -336,6 +338,7 @@ std::string survey_text(const Json& survey) {
   }
   if (survey.contains("trouble")) text += survey["trouble"].get<std::string>() + '\n';
   if (survey.contains("store_groups")) text += shares_text(survey["store_groups"]);
+  text += sites_text(survey.value("sites", Json::array()));
   text += quality_text(survey);
   return text + fmt::format("{} viewers on {:.1f} server streams and {:.1f} plant streams\n",
                             survey["viewers"].dump(), survey["server_streams"].get<double>(),

@@ -25,7 +25,8 @@ std::vector<cluster::Node> possibly_running(const std::vector<cluster::Node>& no
 // as unhealthy, with the reason. By default a member of the store has as long as any other node,
 // or a busy one would be called down.
 Json survey(const cluster::Cluster& cluster, Duration member_patience = store::kTimeToAnswer);
-// The same, but if every node is healthy it also reads the catalog, and fails if a title is lost.
+// The same with `sites`. If every node is healthy it also reads the catalog, and fails if a title
+// is lost.
 Json survey_with_titles(const cluster::Cluster& cluster);
 std::string survey_text(const Json& survey);
 

@@ -32,9 +32,9 @@ Enrolment::Enrolment(const StoreConfig& config, AccessId id, const Directory::Ac
     : value_(encode(entry)),
       thread_(std::bind_front(&Enrolment::stay_enrolled, this), config, keys::of(id), gone_after) {}
 
-void Enrolment::amend(const ServerEntry& entry) {
+void Enrolment::set(std::string value) {
   const std::scoped_lock lock(mutex_);
-  value_ = encode(entry);
+  value_ = std::move(value);
   amended_.notify_one();
 }
 

@@ -22,9 +22,11 @@ class Enrolment {
   Enrolment(const StoreConfig& config, const std::string& key, Duration gone_after);
 
   // The store gets the newest entry as soon as it can be reached. It does not block.
-  void amend(const ServerEntry& entry);
+  void amend(const ServerEntry& entry) { set(encode(entry)); }
+  void amend(const Directory::AccessEntry& entry) { set(encode(entry)); }
 
  private:
+  void set(std::string value);
   void stay_enrolled(const std::stop_token& stop, const StoreConfig& config, const std::string& key,
                      Duration gone_after);
   // Waits for the value to differ from `stored`, but no longer than `longest`.
