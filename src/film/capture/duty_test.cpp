@@ -19,7 +19,7 @@ const Date kNow = to_date(1'800'000'000);
 Order order_of_a_minute() {
   return draft_order(
       {.urls = {"udp://10.2.0.1:5000", "udp://10.2.0.0:5000"}, .name = "a", .length = 60},
-      {{0, 0x0A000001}, {1, 0x0A000002}}, {}, kNow);
+      {{0, {0x0A000001}}, {1, {0x0A000002}}}, {}, kNow);
 }
 
 TEST(Duty, RecordersSwapFeedsThatOnlyTheOtherCanHear) {

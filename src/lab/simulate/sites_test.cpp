@@ -73,7 +73,7 @@ TEST_P(Sites, WhileOneIsLostNewcomersTakeAllButTheRoomForOneMachine) {
                               "fault=[{at_s=0.5, kind='kill', target='site:1'}, {at_s=40, "
                               "kind='kill', target='server:0'}]"});
   EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
-  const double if_kept_twice = 8 * 50 * 2.0 / 3;
+  const double if_kept_twice = 8 * 43 * 4.0 / 7;  // each has 43 streams beside its headroom
   EXPECT_GT(report.tally.server_streams.mean(30, 40), if_kept_twice);
 }
 

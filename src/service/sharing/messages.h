@@ -34,10 +34,15 @@ struct Subscribe {
   BlockSet blocks;
   Phase phase;
   Priority priority = Priority::kControl;
-  FeedId replaces{};     // will be given up once this is granted, so its lease can be counted on
-  bool unicast = false;  // the node hears no multicast, so it needs a stream of its own
-  bool hurried = false;  // for a picture that cannot wait for a start
+  FeedId replaces{};        // will be given up once this is granted, so its lease can be counted on
+  bool unicast = false;     // the node hears no multicast, so it needs a stream of its own
+  bool hurried = false;     // for a picture that cannot wait for a start
+  bool has_choice = false;  // its server is lost, and another holder will be asked next
 };
+
+// Film is missed until a lost server's streams have moved, and must be made up before the lead runs
+// out. That takes this share of those streams again. For one machine the headroom is enough.
+inline constexpr double kCatchingUpAfterASite = 0.5;
 
 // Gives up some of a feed's blocks, or changes between leading and following. It cannot fail.
 struct Amend {

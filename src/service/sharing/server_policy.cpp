@@ -173,6 +173,8 @@ class ServerPolicy::State {
     Stream* stream = find_stream(now, ask);
     if (stream == nullptr && ask.stream != StreamId{}) return Denied::Reason::kStreamGone;
     const bool opens = stream == nullptr;
+    if (opens && ask.has_choice && admission_.has_its_share_of_guests())
+      return Denied::Reason::kBusy;
     if (opens) {
       const Seconds first = title.timeline.start_of(blocks.hull().from);
       stream = &schedule_.open(title, ask.track,

@@ -163,6 +163,7 @@ struct Encoder {
     out.set_replaces(raw(in.replaces));
     out.set_unicast(in.unicast);
     out.set_hurried(in.hurried);
+    out.set_has_choice(in.has_choice);
   }
   void operator()(const sharing::Amend& in) const {
     auto& out = *message.mutable_amend();
@@ -292,7 +293,8 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
                                 .priority = static_cast<sharing::Priority>(in.priority()),
                                 .replaces = FeedId{in.replaces()},
                                 .unicast = in.unicast(),
-                                .hurried = in.hurried()};
+                                .hurried = in.hurried(),
+.has_choice = in.has_choice()};
     }
     case Message::kAmend: {
       const auto& in = message.amend();

@@ -8,6 +8,8 @@ constexpr Duration kShunFor = std::chrono::seconds(10);
 constexpr Duration kShortBreak = std::chrono::milliseconds(700);
 // A server has been silent for about this long when it is found to be down.
 constexpr Seconds kUnnoticed = 0.5;
+// After that, a feed that has lost its server takes any holder that has room.
+constexpr Duration kChoosesFor = std::chrono::milliseconds(200);
 
 Feed& find(Film& film, FeedId id) { return *std::ranges::find(film.feeds, id, &Feed::id); }
 
@@ -78,12 +80,13 @@ bool Feeds::ask_next(Film& film, Feed& feed, Time now) {
   feed.server = feed.untried.back();
   feed.untried.pop_back();
   servers_.count_one_more(feed.server, film.rate);
-  ask(film, feed);
+  ask(film, feed, /*has_choice=*/servers_.are_in_sites() && !feed.untried.empty() &&
+                      feed.broke_at != kNever && now < feed.broke_at + kChoosesFor);
   return true;
 }
 
 // Each ask has a new id, so that a late answer to an earlier one finds nothing.
-void Feeds::ask(Film& film, Feed& feed) {
+void Feeds::ask(Film& film, Feed& feed, bool has_choice) {
   unlist(feed.id);
   do {
     last_id_ = FeedId{raw(last_id_) + 1};
@@ -102,7 +105,8 @@ void Feeds::ask(Film& film, Feed& feed) {
                                        .priority = feed.priority,
                                        .replaces = feed.replaces,
                                        .unicast = unicast_,
-                                       .hurried = feed.hurried});
+                                       .hurried = feed.hurried,
+                                       .has_choice = has_choice});
 }
 
 void Feeds::trim(Film& film, const Sources& sources, Time now) {

@@ -60,7 +60,7 @@ class Feeds {
  private:
   void unlist(FeedId feed);
   bool ask_next(Film& film, Feed& feed, Time now);
-  void ask(Film& film, Feed& feed);
+  void ask(Film& film, Feed& feed, bool has_choice = false);
   void release(const Film& film, Feed& feed);
   void unsubscribe(ServerId server, Unsubscribe message);
   void sync(Feed& feed);

@@ -157,6 +157,7 @@ bool Servers::could_bear_a_failure(const AccessLimits& limits, Rate wanted) cons
     Rate alone = free;
     Rate& left = domain < without.size() ? without[domain] : alone;
     left = left - load.free - load.lasting;
+    if (domain < without.size()) left -= kCatchingUpAfterASite * load.lasting;
     return left >= wanted;
   });
 }
@@ -310,6 +311,7 @@ void Servers::tell(Seconds stream_worth, const AccessLimits& limits) {
   const bool lacks_one = std::ranges::any_of(sizes_, [&](const auto& heard) {
     return is_up(heard.first) ? !trusts(heard.first) : std::ssize(loads_) < servers;
   });
+  are_in_sites_ = limits.domains.sites() > 0;
   const std::optional<ServerId> lost_site = find_lost_site(limits.domains);
   for (const auto& [server, load] : loads_) {
     Outlook& told = told_[server];

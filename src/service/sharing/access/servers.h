@@ -16,6 +16,7 @@ class Servers {
   void down(ServerId server);
   bool is_up(ServerId server) const { return loads_.contains(server); }
   void set_trust(ServerId server, bool trusted);
+  bool are_in_sites() const { return are_in_sites_; }
   bool trusts(ServerId server) const { return !distrusted_.contains(server); }
   void note(ServerId server, const Load& load, Time now);
   void note_lack_of_time(ServerId server);  // ahead of its next report
@@ -86,6 +87,7 @@ class Servers {
   Time all_up_by_{};
   Time swamped_until_ = Time::min();
   ServerId messenger_{};
+  bool are_in_sites_ = false;  // for which room is kept
 };
 
 }  // namespace kvod::sharing

@@ -23,13 +23,23 @@ void add(Rate& sum, Rate rate) {
   sum = from_streams(std::round(to_streams(sum + rate) * 1000) / 1000);
 }
 
+double catching_up(const FailureDomains& domains) {
+  return domains.sites() > 0 ? kCatchingUpAfterASite : 0;
+}
+
+// What each of so many equal servers keeps of its `usable` streams, if all are full.
+Rate even_room(Rate usable, double servers, const FailureDomains& domains) {
+  const double more = catching_up(domains) * domains.most_servers();
+  return (domains.most_servers() + more) * usable / (servers + more);
+}
+
 }  // namespace
 
 Rate server_ceiling(const ServerLimits& limits) {
   capacity::Budget budget(limits.streams, kMargins);
   if (limits.servers > 1) {
-    budget.keep_for_failure(limits.domains.most_servers() * budget.ceiling(Priority::kFailover) /
-                            limits.servers);
+    budget.keep_for_failure(
+        even_room(budget.ceiling(Priority::kFailover), limits.servers, limits.domains));
   }
   return budget.ceiling(Priority::kNewcomer);
 }
@@ -169,9 +179,16 @@ Rate Admission::room_for_servers(const absl::flat_hash_map<TitleId, Rate>& sendi
     }
   }
   const auto lost = lost_site_ ? std::ssize(limits_.domains.servers_in(*lost_site_)) : 0;
-  const Rate even_share = domains.most_servers() * budget_.ceiling(Priority::kFailover) /
-                          static_cast<double>(limits_.servers - lost);
-  return std::max(even_share, from_streams(most) / kParts);
+  return std::max(even_room(budget_.ceiling(Priority::kFailover),
+                            static_cast<double>(limits_.servers - lost), domains),
+                  (1 + catching_up(domains)) * from_streams(most) / kParts);
+}
+
+bool Admission::has_its_share_of_guests() const {
+  const Rate room =
+      even_room(budget_.ceiling(Priority::kFailover), limits_.servers, limits_.domains);
+  const double more = catching_up(limits_.domains);
+  return budget_.free_for(Priority::kFailover) < more * room / (1 + more);
 }
 
 // One node's word may be only of its own path.

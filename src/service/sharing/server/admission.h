@@ -37,6 +37,10 @@ class Admission {
   std::optional<Denied::Reason> objection(Time now, Priority priority, Rate title, Rate before,
                                           const std::optional<capacity::StartRate>& start);
 
+  // Whether more of a lost site's streams would take the spare from which they catch up. Nodes
+  // choose among a title's holders by lot, which gives some servers far more than others.
+  bool has_its_share_of_guests() const;
+
   // Brings the room and the repair leases up to date, and tells the nodes the load.
   void review(Time now);
   Time deadline() const { return nodes_.empty() ? kNever : review_at_; }

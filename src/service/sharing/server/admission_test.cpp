@@ -37,6 +37,8 @@ class RoomOnAServer : public testing::Test, ServerEffects {
   }
 
   static constexpr double kUsable = 870;
+  // Half as many streams as it runs will come, and half as many again are needed to catch up.
+  static constexpr double kForAThird = kUsable * 3 / 7;
   Directory directory;
 
  private:
@@ -46,9 +48,9 @@ class RoomOnAServer : public testing::Test, ServerEffects {
 };
 
 TEST_F(RoomOnAServer, IsItsPartOfTheLargestSite) {
-  EXPECT_NEAR(kept({}), kUsable / 3, 0.1);
+  EXPECT_NEAR(kept({}), kForAThird, 0.1);
   directory.sites[ServerId{1}] = directory.sites[ServerId{2}] = "0";
-  EXPECT_NEAR(kept({}), kUsable / 2, 0.1);
+  EXPECT_NEAR(kept({}), kUsable * 3 / 5, 0.1);
   directory.site_room = false;
   EXPECT_NEAR(kept({}), kUsable / 12, 0.1);
 }
@@ -56,18 +58,18 @@ TEST_F(RoomOnAServer, IsItsPartOfTheLargestSite) {
 TEST_F(RoomOnAServer, IsForOneMachineOnceMostNodesHaveLostTheSameSite) {
   const Outlook lost{.lost_site = ServerId{1}};
   EXPECT_NEAR(kept({lost, lost, lost}), kUsable / 8, 0.1);
-  EXPECT_NEAR(kept({lost, lost, {.lost_site = ServerId{2}}}), kUsable / 3, 0.1);
+  EXPECT_NEAR(kept({lost, lost, {.lost_site = ServerId{2}}}), kForAThird, 0.1);
   const Outlook stranger{.lost_site = ServerId{99}};
-  EXPECT_NEAR(kept({stranger, stranger, stranger}), kUsable / 3, 0.1);
+  EXPECT_NEAR(kept({stranger, stranger, stranger}), kForAThird, 0.1);
 }
 
 TEST_F(RoomOnAServer, CoversAllTheAccessNodesOfASiteOnTopOfItsServers) {
   const Outlook each{.exposure = from_streams(200)};
-  EXPECT_NEAR(kept({each, each, each, each}), kUsable / 3, 0.1);
+  EXPECT_NEAR(kept({each, each, each, each}), kForAThird, 0.1);
   place_nodes({"mill", "mill", "quay", "quay"});
   EXPECT_NEAR(kept({each, each, each, each}), 400, 0.1);
   place_nodes({"0", "1", "2", "quay"});
-  EXPECT_NEAR(kept({each, each, each, each}), kUsable / 3 + 1.5 * 200, 0.1);
+  EXPECT_NEAR(kept({each, each, each, each}), kForAThird + 1.5 * 200, 0.1);
 }
 
 }  // namespace
