@@ -49,6 +49,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Who else knows that a viewer was admitted](witnessing-an-admission.md)
 - [One account of capacity for a hub](one-account-for-a-hub.md)
 - [One account of room, for a hub, its service groups and the servers](one-account-of-room.md)
+- [Room for the loss of a site](sites.md)
 - [One reservation for each session](one-reservation-for-each-session.md)
 
 ## Overload and grey failures

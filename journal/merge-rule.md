@@ -68,3 +68,23 @@ So the goal of 21,000 is out of reach of this design. By the model, it is barely
   1% at most, since the price adjusts.
 - *Holding a film whole is waste when boxes have memory.* It saves only 1% of the server streams, but 3,200 plant streams,
   and it halves a node's messages. Without it Friday does not fit the access nodes.
+
+## The distances
+
+As of 5.0.0. *W* is the seconds of buffer that a node would spend to save a server stream.
+
+| Quantity | Rule | Why |
+|---|---|---|
+| Cost of following a source | Its distance ahead, less what the box can hold | That is the film which the node must keep |
+| What a large box counts for | At most √(2*L* · 1,200 s/*N*), and 45 s for a patch | Streams further apart cost more in patches, and a box is on three at most |
+| Reach | min(*W*, √(2*LW*/*N*)), for a film of length *L* with *N* viewers | Streams *r* apart cost *L*/*r* streams and *Nr*/2 seconds |
+| A follower | Takes sources up to min(1.1 *W*, twice the reach) ahead | The planner has weighed the cost |
+| A leader, or a viewer with no advice | Takes patches of other streams up to 0.4 of the reach ahead | More would spend memory that groups use better |
+| Split again | At 1.2 times those distances | Undoing a merge wastes what it has gathered |
+| A paused viewer | Keeps what passes within 0.65 of a follower's distance, less 0.6 of the pause so far | Resuming is then no split at all |
+| Places where viewers land | Kept once several have landed there within 20 minutes | Openings and chapters then need no patch |
+| A title with over 1.5 *kL*/*W* viewers at a node, for *k* nodes | All that passes is retained, if it is under an eighth of the buffer | That is cheaper than sharing it |
+| A crowd that could fill half a server if it scattered | The film is held whole, in up to a third of the buffer | Its storms then need no server |
+| Sending early | While the buffer is dear and the plant has room, boxes are filled ahead | A box's memory is free |
+| On the plant | A viewer rides the streams within its box's room, in at most eight pieces | Each piece is a hole in its own stream, for those behind |
+| Prefetch | A box that rides alone takes a boxful at a time from a stream up to 2.2 boxfuls ahead | Its own stream then rests about half the time |
