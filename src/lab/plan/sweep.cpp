@@ -31,8 +31,9 @@ void add_caches(const Scenario& scenario, const Prices& prices, SizingPoint& poi
     ClusterSpec cluster = scenario.cluster;
     cluster.servers = std::max(2, cluster.sites);
     while (
-        std::cmp_less(cluster.servers - FailureDomains(cluster.directory()).most_servers(), full))
+        std::cmp_less(cluster.servers - FailureDomains(cluster.directory()).most_servers(), full)) {
       ++cluster.servers;
+    }
     const int servers = cluster.servers;
     point.caches.push_back({cache.key, cache.label, purchase(scenario, prices, streams, servers)});
   }

@@ -131,13 +131,15 @@ void add_drain(CLI::App& app) {
     std::vector<Drainee> drainees;
     for (const std::string& name : *names) drainees.push_back(Drainee::parse(cluster, name));
     if (names->empty()) {
-      for (const cluster::Node& node : cluster.streaming_nodes())
+      for (const cluster::Node& node : cluster.streaming_nodes()) {
         drainees.push_back({.nodes = {node}});
+      }
     }
     for (const Drainee& each : drainees) {
       const bool is_hub = each.kind == Drainee::Kind::kHub;
-      if (*remove && each.kind != Drainee::Kind::kNode)
+      if (*remove && each.kind != Drainee::Kind::kNode) {
         throw UsageError("--remove is for single servers");
+      }
       if (!*undo && is_hub != into->has_value()) {
         throw UsageError("hub:NAME and --into go together: its viewers move to that other hub");
       }

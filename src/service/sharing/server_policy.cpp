@@ -19,7 +19,7 @@ constexpr Seconds kLongestStart = 2 * kLead;
 
 class ServerPolicy::State {
  public:
-  State(ServerLimits limits, Streams& transport, ServerEffects& effects)
+  State(const ServerLimits& limits, Streams& transport, ServerEffects& effects)
       : transport_(transport),
         effects_(effects),
         admission_(limits, schedule_, transport, effects),
@@ -173,8 +173,9 @@ class ServerPolicy::State {
     Stream* stream = find_stream(now, ask);
     if (stream == nullptr && ask.stream != StreamId{}) return Denied::Reason::kStreamGone;
     const bool opens = stream == nullptr;
-    if (opens && ask.has_choice && admission_.has_its_share_of_guests())
+    if (opens && ask.has_choice && admission_.has_its_share_of_guests()) {
       return Denied::Reason::kBusy;
+    }
     if (opens) {
       const Seconds first = title.timeline.start_of(blocks.hull().from);
       stream = &schedule_.open(title, ask.track,
@@ -297,7 +298,7 @@ class ServerPolicy::State {
 };
 
 ServerPolicy::ServerPolicy(ServerLimits limits, Streams& streams, ServerEffects& effects)
-    : state_(std::make_unique<State>(limits, streams, effects)) {}
+    : state_(std::make_unique<State>(std::move(limits), streams, effects)) {}
 ServerPolicy::~ServerPolicy() = default;
 
 void ServerPolicy::node_up(Time /*now*/, AccessId node) { state_->admission_.node_up(node); }

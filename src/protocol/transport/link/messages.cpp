@@ -294,7 +294,7 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
                                 .replaces = FeedId{in.replaces()},
                                 .unicast = in.unicast(),
                                 .hurried = in.hurried(),
-.has_choice = in.has_choice()};
+                                .has_choice = in.has_choice()};
     }
     case Message::kAmend: {
       const auto& in = message.amend();
@@ -318,13 +318,14 @@ std::optional<sharing::ToServer> decode_to_server(const Message& message) {
       const auto& in = message.outlook();
       const std::array amounts{in.exposure(), in.stream_worth(), in.paused(), in.absent()};
       if (!std::ranges::all_of(amounts, is_amount)) break;
-      return sharing::Outlook{.exposure = from_streams(in.exposure()),
-                              .stream_worth = in.stream_worth(),
-                              .lacks_a_server = in.lacks_a_server(),
-                              .paused = from_streams(in.paused()),
-                              .absent = from_streams(in.absent()),
-                              .hub = AccessId{in.hub()},
-.lost_site = in.has_lost_site() ? std::optional(ServerId{in.lost_site()}) : std::nullopt};
+      return sharing::Outlook{
+          .exposure = from_streams(in.exposure()),
+          .stream_worth = in.stream_worth(),
+          .lacks_a_server = in.lacks_a_server(),
+          .paused = from_streams(in.paused()),
+          .absent = from_streams(in.absent()),
+          .hub = AccessId{in.hub()},
+          .lost_site = in.has_lost_site() ? std::optional(ServerId{in.lost_site()}) : std::nullopt};
     }
     case Message::kServiceGroups:
       return report_of(message.service_groups());

@@ -44,7 +44,7 @@ Rate server_ceiling(const ServerLimits& limits) {
   return budget.ceiling(Priority::kNewcomer);
 }
 
-Admission::Admission(ServerLimits limits, const Schedule& schedule, Streams& transport,
+Admission::Admission(const ServerLimits& limits, const Schedule& schedule, Streams& transport,
                      ServerEffects& effects)
     : schedule_(schedule),
       transport_(transport),

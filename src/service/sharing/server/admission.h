@@ -17,7 +17,7 @@ namespace kvod::sharing {
 // who is waiting.
 class Admission {
  public:
-  Admission(ServerLimits limits, const Schedule& schedule, Streams& transport,
+  Admission(const ServerLimits& limits, const Schedule& schedule, Streams& transport,
             ServerEffects& effects);
 
   capacity::Budget& budget() { return budget_; }

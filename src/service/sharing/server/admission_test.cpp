@@ -32,8 +32,9 @@ class RoomOnAServer : public testing::Test, ServerEffects {
   }
 
   void place_nodes(const std::array<const char*, 4>& sites) {
-    for (std::uint32_t id = 0; id < sites.size(); ++id)
+    for (std::uint32_t id = 0; id < sites.size(); ++id) {
       directory.access_nodes[AccessId{id}].site = sites[id];
+    }
   }
 
   static constexpr double kUsable = 870;
