@@ -32,6 +32,17 @@ Checking the path is not enough. A folder may hold links, a sidecar may be one, 
 
 The process can also read its own scratch folder, `/usr/lib`, the time zones and its control group. A hard link in the inbox is a file of the inbox.
 
+## What a tester found
+
+Another model tried it on real processes. Two nodes in turn, places and bookmarks against a playing box's, `forget`, bad numbers, links and playlists in the inbox all held. A revocation took 0.1 s.
+
+| Found | Cause | Now |
+|---|---|---|
+| `"allow": null` gave a token for all titles | I took null for absent, and Go and Java send it for an empty list | Null is refused everywhere |
+| A bookmark went into a group that had lost its disks, which then could not be restored | I left out the nodes' anchor, since an empty store has no keys. But the keys are in another group | Cured with the groups |
+| A box that was switched off at the wall passes over a guide's place for 12 hours | It counts as rebooting, and goes on from its own | Open |
+| A film that was removed from the list is back at 12 s after `--places shift:12` | Frame 0 is shifted like any place | Open. A removal needs a mark of its own, which could also outrank the reboot |
+
 ## The cursor, on paper
 
 It must give every version of a finished record once, however late, through packing, moves of slices and failovers. None of these was built.

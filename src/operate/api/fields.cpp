@@ -30,7 +30,7 @@ Fields::Fields(std::string_view body, const std::set<std::string>& known)
 
 const nlohmann::json* Fields::find(const std::string& name) const {
   const auto found = members_.find(name);
-  return found == members_.end() || found->is_null() ? nullptr : &*found;
+  return found == members_.end() ? nullptr : &*found;
 }
 
 std::optional<bool> Fields::flag(const std::string& name) const {

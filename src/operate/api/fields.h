@@ -8,8 +8,8 @@
 
 namespace kvod::api {
 
-// The members of a request's body. Every call throws a Problem that names the member at fault. One
-// that is null counts as absent, and so does an empty body for them all.
+// The members of a request's body. Every call throws a Problem that names the member at fault. An
+// empty body has none. Null is refused, since some languages send it for an empty list.
 class Fields {
  public:
   // A member that is not `known` is refused, since a misspelt right must not open every title.

@@ -128,13 +128,18 @@ TEST_F(Api, BadInputIsNamed) {
     call.fields.texts("allow");
     return Page(call).with({});
   };
-  const std::map<std::string, std::string> bodies{
-      {R"({"alow": ["kids"]})", "alow"},   {R"({"allow": "kids"})", "allow"},
-      {R"({"allow": [7]})", "allow"},      {R"({"allow": ["a\u0000b"]})", "allow"},
-      {R"({"screen": 256})", "screen"},    {R"({"screen": 1.5})", "screen"},
-      {R"({"screen": "1"})", "screen"},    {R"({"box": 1})", "box"},
-      {R"({"screen": 1e999})", "JSON"},    {"[]", "object"},
-      {std::string(60'000, '['), "nested"}};
+  const std::map<std::string, std::string> bodies{{R"({"alow": ["kids"]})", "alow"},
+                                                  {R"({"allow": "kids"})", "allow"},
+                                                  {R"({"allow": [7]})", "allow"},
+                                                  {R"({"allow": ["a\u0000b"]})", "allow"},
+                                                  {R"({"screen": 256})", "screen"},
+                                                  {R"({"screen": 1.5})", "screen"},
+                                                  {R"({"screen": "1"})", "screen"},
+                                                  {R"({"box": 1})", "box"},
+                                                  {R"({"allow": null})", "allow"},
+                                                  {R"({"screen": 1e999})", "JSON"},
+                                                  {"[]", "object"},
+                                                  {std::string(60'000, '['), "nested"}};
   for (const auto& [body, word] : bodies) {
     const Answer answer = order_token(body);
     EXPECT_EQ(answer.status, Status::kBadRequest) << word;
