@@ -1,44 +1,39 @@
-// One programme is recorded while servers, disks, recorders and the store fail. The logs,
-// proposals, seats, bids, turns and changes to the order are the real ones. The model stands in for
-// the threads and sockets of Take, Steward, Panel and Learner, and makes one of their calls at each
-// step.
+// One programme is recorded while servers, disks, recorders and the store fail. The takes, with
+// their stewards, panels, trails and cutters, and the servers' logs and learners, are the real
+// ones. The model is their network, clock, disks and store, and follows the order as a Recorder
+// does.
 
-#include <gmock/gmock.h>
-
-#include <deque>
-
-#include "base/core/random.h"
-#include "film/capture/cut/format.h"
 #include "film/capture/duty.h"
-#include "film/capture/turn.h"
-#include "film/recording/look.h"
+#include "film/capture/splicer.h"
+#include "film/capture/take.h"
+#include "film/capture/test_feed.h"
+#include "film/recording/learner.h"
 #include "film/recording/test_voter.h"
 
-namespace kvod::capture {
+namespace kvod::capture::test {
 namespace {
 
 using recording::Chunk;
-using recording::LostVotes;
-using recording::Proposal;
 using recording::Reply;
 using recording::Request;
 using recording::request_for;
-using recording::Roll;
 
 constexpr Seconds kStep = 0.02;
-constexpr Seconds kBlock = 0.5;
 constexpr BlockIndex kBlocks = 240;
+constexpr int kGroup = 12;
+constexpr Seconds kBlock = 0.48;  // a group
+constexpr Seconds kLength = kBlocks * kBlock;
 constexpr std::uint32_t kServers = 4;
 constexpr std::uint32_t kRecorders = 3;
 constexpr std::size_t kVoters = 3;
-const Date kStart = to_date(1'800'000'000);
 
 enum class Faults : std::uint8_t {
   kOneAtATime,
   kOutagesOfTheServers,  // each while one recorder loses much of its feed
+  kAtOnceButNoDiskIsLost,
   kAtOnce,
 };
-// The rule that a run breaks on purpose.
+// The rule that a run breaks on purpose, by what it does to the messages or the order.
 enum class Broken : std::uint8_t {
   kNothing,
   kANewLogHasNoSeat,
@@ -48,53 +43,93 @@ enum class Broken : std::uint8_t {
   kAnOrderNeverGoesBack,
   kAFlawedBlockDefers,
   kAnAbsentRecorderIsReplaced,
+  kAGapIsMended,
+  kEachHolderIsAwaited,
+  kABacklogIsSpooled,
+  kAServerFetchesWhatItMissed,
 };
+
+// Its pictures, and no sound, which would take most of the time.
+struct Programme {
+  Programme() {
+    Ear ear(make_feed(kGroup, steady_clock, {.pictures = (kBlocks + 2) * kGroup}));
+    std::ranges::copy_if(ear.unheard(), std::back_inserter(pictures),
+                         [](const FeedPacket& one) { return one.coded && !one.sound_track; });
+    ear.hear_until(to_date(kBegins + 3));
+    Format& format = *order.mutable_format();
+    format = ear.cutter.survey(to_date(kBegins), kStreamKbps).value();
+    format.clear_audio_tracks();
+    format.clear_audio_sources();
+    order.set_id(1);
+    order.set_key(std::string(sizeof(Key), 'k'));
+    order.set_stream_kbps(kStreamKbps);
+    order.set_from_ms(format.live_since_ms());
+    order.set_until_ms(format.live_since_ms() + std::lround(1000 * (kLength - kBlock / 2)));
+    for (const std::uint32_t recorder : {0, 1}) {
+      Order::Feed& feed = *order.add_feeds();
+      feed.set_recorder(recorder);
+      feed.set_url("udp://239.1.1.1:5000");
+    }
+    for (std::uint32_t voter = 0; voter < kVoters; ++voter) order.add_voters(voter);
+  }
+
+  std::vector<FeedPacket> pictures;
+  Order order;
+};
+
+const Programme& the_programme() {
+  static const Programme programme;
+  return programme;
+}
 
 class Model {
  public:
   Model(std::uint64_t seed, Faults faults, Broken broken)
       : random_(seed), faults_(faults), broken_(broken) {
-    store_.set_from_ms(ms_of(kStart));
-    store_.set_until_ms(ms_of(after(kStart, kBlocks * kBlock)));
-    store_.mutable_format();
-    for (const std::uint32_t recorder : {0, 1}) {
-      Order::Feed& feed = *store_.add_feeds();
-      feed.set_recorder(recorder);
-      feed.set_url("udp://239.1.1.1:5000");
+    for (std::uint32_t number = 0; number < kServers; ++number) {
+      servers_[number].id = ServerId{number};
+      servers_[number].restart();
+      if (number < kVoters) servers_[number].boot_as_a_first_voter();
+      addresses_[ServerId{number}] = {};
+      task_.sources.push_back(ServerId{number});
     }
-    for (Server& server : servers_) server.boot();
-    for (std::uint32_t voter = 0; voter < kVoters; ++voter) {
-      servers_[voter].boot_as_a_first_voter();
-      store_.add_voters(voter);
-    }
-    backup_ = store_;
-    for (Recorder& recorder : recorders_) recorder = {.id = next_id_++, .memory = {store_}};
+    for (Recorder& recorder : recorders_) recorder.id = next_id_++;
   }
 
   // The first promise that was broken, if any.
   std::string run() {
-    while (now_ < kBlocks * kBlock || !to_come_.empty()) {
-      const bool is_due = faults_ == Faults::kAtOnce ? random_.chance(kStep / 2)
-                                                     : random_.chance(kStep) && is_calm();
-      if (is_due && now_ < kBlocks * kBlock) begin_a_fault();
+    while (breach_.empty() && (now_ < kLength || !to_come_.empty())) {
+      const bool is_due =
+          are_at_once() ? random_.chance(kStep / 2) : random_.chance(kStep) && is_calm();
+      if (is_due && now_ > 0 && now_ < kLength) begin_a_fault();
       take_step();
     }
     settle();
-    if (faults_ == Faults::kAtOnce && !is_whole()) {
+    require(are_at_once() || is_whole(), "the recording never ends");
+    if (!finished_) {
+      require(faults_ != Faults::kAtOnceButNoDiskIsLost, "the recording never ends by itself");
       std::erase_if(shown_, [&](const auto& each) { return copies_of(each.first) == 0; });
-      lost_votes_ = LostVotes::kGivenUp;
+      store_.set_disks_gone_ms(ms_of(moment().date));
       settle();
     }
-    require(is_whole(), "the recording never ends");
-    for (BlockIndex block = 0; block < kBlocks && faults_ != Faults::kAtOnce; ++block) {
-      require(copies_of(block) > 1 && !shown_[block].blank(), "a block is lost");
-    }
+    require(finished_.has_value(), "the recording never ends");
+    if (breach_.empty() && faults_ != Faults::kAtOnce) check_the_film();
     return breach_;
   }
 
  private:
   struct Server : recording::Server {
+    void restart() {
+      boot();
+      bids = {};
+      shunned.clear();
+      learner.emplace(id, shunned);
+    }
+
+    ServerId id{};
     recording::Bids bids;
+    recording::Learner::Shunned shunned;
+    std::optional<recording::Learner> learner;
     std::optional<Bytes> unmounted;
     // How many faults have this effect at present.
     int down = 0;
@@ -103,36 +138,58 @@ class Model {
   };
   // What a recorder forgets when it dies.
   struct Memory {
-    Order order;
-    std::set<BlockIndex> heard;
-    BlockIndex block = 0;
-    recording::Cursor cursor;
-    std::optional<Seconds> ready_at;
-    Deference deference;
-    std::optional<Proposal> proposal;
-    std::map<std::uint32_t, Seconds> absent_since;
-    std::deque<std::function<void()>> writing;
-    std::deque<std::function<void()>> stewarding;
+    std::optional<Order> order;
+    std::unique_ptr<Take> take;
+    Time deadline;
+    std::vector<recording::Answer> answers;
+    std::optional<Date> listening_since;
+    std::vector<std::size_t> socket;  // the numbers of the pictures in it
+    std::optional<std::size_t> last_read;
+    int read_in_a_row = 0;
+    bool is_silent = true;
+    std::deque<FeedPacket> read;
   };
   struct Recorder {
     std::uint32_t id = 0;
     Memory memory;
+    std::deque<FeedPacket> spool;
     int dead = 0;
     int paused = 0;
     int deaf = 0;
     int cut_from_store = 0;
     std::array<int, kServers> cut_from{};
   };
+  struct Shown {
+    std::size_t digest = 0;
+    Cursor cursor;
+  };
 
-  Date date() const { return after(kStart, now_); }
-  BlockIndex aired() const { return std::min(kBlocks, static_cast<BlockIndex>(now_ / kBlock)); }
-  void require(bool holds, const char* otherwise) {
+  Moment moment() const { return {Time(to_duration(now_ + 10)), to_date(kBegins + now_)}; }
+  BlockIndex aired() const {
+    return std::clamp(static_cast<BlockIndex>(now_ / kBlock), 0, kBlocks);
+  }
+  bool are_at_once() const { return faults_ >= Faults::kAtOnceButNoDiskIsLost; }
+  void require(bool holds, const std::string& otherwise) {
     if (!holds && breach_.empty()) breach_ = otherwise;
   }
   std::ptrdiff_t copies_of(BlockIndex block) const {
     return std::ranges::count_if(servers_, [&](const Server& one) { return one.log->has(block); });
   }
   bool is_whole() const { return copies_of(kBlocks - 1) > 1; }
+
+  void check_the_film() {
+    for (BlockIndex block = 0; block < kBlocks; ++block) {
+      const Cursor& taken = finished_->at(block);
+      const auto last =
+          static_cast<std::uint64_t>(the_programme().pictures[(block + 1) * kGroup - 1].coded->pts);
+      const bool has_its_pictures = taken.pictures_size() == kGroup && taken.last_pts() == last;
+      require(has_its_pictures || (are_at_once() && !heard_.contains(block)),
+              fmt::format("a block is lost: {}", block));
+      require(copies_of(block) > 1, "a block has one copy");
+      require(are_at_once() || !shown_[block].cursor.blank(),
+              fmt::format("the live edition has a gap: {}", block));
+    }
+  }
 
   // As when `kvod status` passes.
   bool is_calm() {
@@ -146,38 +203,42 @@ class Model {
            std::ranges::all_of(store_.voters(), is_able);
   }
 
+  // Until nothing has moved for longer than any of a recorder's waits.
   void settle() {
+    constexpr Seconds kLongestWait = 130;
     std::size_t shown = 0;
     do {
       shown = shown_.size();
-      for (const Seconds end = now_ + 15; now_ < end;) take_step();
+      for (const Seconds end = now_ + kLongestWait; now_ < end && !finished_ && breach_.empty();) {
+        take_step();
+      }
     } while (shown_.size() > shown);
   }
 
   void take_step() {
-    const BlockIndex before = aired();
     now_ += kStep;
     while (!to_come_.empty() && to_come_.begin()->first <= now_) {
       to_come_.extract(to_come_.begin()).mapped()();
       last_change_ = now_;
     }
-    for (Server& server : servers_) learn(server, servers_[random_.below(kServers)]);
-    for (Recorder& recorder : recorders_) {
-      Memory& memory = recorder.memory;
-      const bool is_named = names(memory.order, recorder.id);
-      if (recorder.dead > 0) continue;
-      if (aired() > before && is_named && recorder.deaf == 0) memory.heard.insert(before);
-      if (recorder.paused > 0) continue;
-      if (recorder.cut_from_store == 0 && random_.chance(4 * kStep)) follow_the_store(recorder);
-      if (!is_named) continue;
-      if (memory.writing.empty() && random_.chance(0.5)) look(recorder);
-      if (memory.stewarding.empty() && random_.chance(kStep)) call_roll(recorder);
-      for (auto* calls : {&memory.writing, &memory.stewarding}) {
-        if (calls->empty()) continue;
-        const std::function<void()> call = std::move(calls->front());
-        calls->pop_front();
-        call();
+    while (!on_the_wire_.empty() && on_the_wire_.begin()->first <= now_) {
+      on_the_wire_.extract(on_the_wire_.begin()).mapped()();
+    }
+    const std::vector<FeedPacket>& pictures = the_programme().pictures;
+    for (; sent_ < pictures.size() && pictures[sent_].arrival <= moment().date; ++sent_) {
+      for (Recorder& recorder : recorders_) {
+        if (recorder.memory.listening_since && recorder.deaf == 0) {
+          recorder.memory.socket.push_back(sent_);
+        }
       }
+    }
+    for (Server& server : servers_) learn(server);
+    for (Recorder& recorder : recorders_) {
+      if (recorder.dead > 0 || recorder.paused > 0) continue;
+      const bool is_due = now_ < 0 || random_.chance(4 * kStep);
+      if (recorder.cut_from_store == 0 && is_due) follow_the_store(recorder);
+      if (recorder.memory.listening_since) listen(recorder);
+      if (recorder.memory.take) drive(recorder);
     }
   }
 
@@ -186,12 +247,14 @@ class Model {
     to_come_.emplace(now_ + length, [&count] { --count; });
   }
   void kill(Server& server, Seconds length) {
-    server.boot();
-    server.bids = {};
+    server.restart();
     hold(server.down, length);
   }
   void kill(Recorder& recorder, Seconds length) {
     recorder.memory = {};
+    if (broken_ == Broken::kABacklogIsSpooled) recorder.spool.clear();
+    if (!recorder.spool.empty())
+      recorder.spool.push_back({.arrival = recorder.spool.back().arrival});
     hold(recorder.dead, length);
   }
   void swap_disk(Server& server, Bytes bytes, Seconds length) {
@@ -228,18 +291,21 @@ class Model {
     }
     std::vector<std::function<void()>> faults{[&] { kill(server, length); },
                                               [&] { hold(server.full, length); },
-                                              [&] { swap_disk(server, {}, length); },
                                               [&] { mount_late(server, length); },
                                               [&] { kill(recorder, length); },
                                               [&] { hold(recorder.paused, length); },
                                               [&] { hold(recorder.deaf, length); },
                                               [&] { hold(recorder.cut_from[number], 2 * length); },
                                               [&] { hold(recorder.cut_from_store, 2 * length); },
-                                              [&] { store_ = backup_; },
-                                              [&] {
-                                                kill(recorder, length);
-                                                recorder.id = next_id_++;
-                                              }};
+                                              [&] { store_ = the_programme().order; }};
+    if (faults_ != Faults::kAtOnceButNoDiskIsLost) {
+      faults.emplace_back([&] { swap_disk(server, {}, length); });
+      faults.emplace_back([&] {
+        kill(recorder, length);
+        recorder.id = next_id_++;
+        recorder.spool.clear();
+      });
+    }
     if (faults_ == Faults::kOneAtATime) {
       // Beside other faults an old disk can change a block: see Seat.ExpectedToFail*.
       faults.emplace_back([&] {
@@ -253,7 +319,7 @@ class Model {
     }
     // With every kind at once, most runs would soon be waiting for the operator, and try nothing.
     const std::size_t kind = random_.below(faults.size());
-    if (faults_ == Faults::kAtOnce && (kinds_ >> kind & 1) == 0) return;
+    if (are_at_once() && (kinds_ >> kind & 1) == 0) return;
     faults[kind]();
     last_change_ = now_;
   }
@@ -290,161 +356,188 @@ class Model {
       server.boot_as_a_first_voter();
     }
     if (broken_ == Broken::kAnOldTermIsRefused) request.set_term(0);
+    if (broken_ == Broken::kAFlawedBlockDefers) request.clear_bid();
+    if (broken_ == Broken::kAGapIsMended && request.kind() == Request::MEND)
+      request.set_block(kBlocks);
+    const bool was_chosen = server.log->has(request.block());
     Reply reply = server.log->answer(request);
-    if (request.has_bid()) server.bids.answer(request, Time(to_duration(now_)), reply);
-    if (const std::optional<Chunk> chunk = server.log->read(request.block())) {
-      const recording::Cursor& first =
-          shown_.try_emplace(request.block(), chunk->cursor()).first->second;
-      require(first.offset() == chunk->cursor().offset(), "a block that was shown has changed");
-    }
+    if (request.has_bid()) server.bids.answer(request, moment().time, reply);
+    if (!was_chosen && server.log->has(request.block())) show(server, request.block());
     return reply;
   } catch (const Error&) {
     return std::nullopt;
   }
 
-  std::optional<Reply> ask(const Recorder& recorder, const Order& order, std::uint32_t server,
-                           Request request) {
-    request.set_term(order.term());
-    return recorder.cut_from[server] > 0 ? std::nullopt : ask(servers_[server], std::move(request));
+  void show(Server& server, BlockIndex block) {
+    const Chunk chunk = server.log->read(block).value();
+    const Shown shown{std::hash<std::string>()(chunk.play().datagrams()), chunk.cursor()};
+    // The programme is over before a steward has waited long enough to give up lost disks.
+    const bool was_given_up = faults_ == Faults::kAtOnce && now_ > 120 && copies_of(block) == 1;
+    if (was_given_up) shown_[block] = shown;
+    require(shown_.try_emplace(block, shown).first->second.digest == shown.digest,
+            fmt::format("a block that was shown has changed: {}", block));
   }
 
-  void learn(Server& server, Server& peer) {
-    BlockSet lacking = peer.log->chosen();
-    lacking.erase(server.log->chosen());
-    if (lacking.empty() || peer.down > 0 || server.cut_from_peers > 0) return;
-    const BlockIndex block = lacking.hull().from;
-    ask(server, lesson(block, peer.log->read(block).value()));
+  // A server that is down refuses at once, and one that is cut off says nothing.
+  void send(Recorder& recorder, const recording::Call& call) {
+    const auto transit = [this] { return random_.between(0, random_.chance(0.02) ? 0.3 : kStep); };
+    on_the_wire_.emplace(now_ + transit(), [=, this, &recorder] {
+      const bool is_cut = recorder.cut_from[raw(call.server)] > 0;
+      recording::Answer answer{call.number};
+      if (!is_cut) answer.reply = ask(servers_[raw(call.server)], *call.request);
+      if (broken_ == Broken::kASeatTakesBothWitnesses && !answer.reply &&
+          call.request->kind() == Request::ROLL_CALL) {
+        answer.reply.emplace().set_votes_from(0);
+      }
+      const Seconds wait = is_cut ? to_seconds(recording::kVotersPatience) : transit() - kStep;
+      on_the_wire_.emplace(now_ + wait,
+                           [&recorder, answer] { recorder.memory.answers.push_back(answer); });
+    });
+  }
+
+  void learn(Server& server) {
+    const auto [time, date] = moment();
+    if (server.down > 0 || time < server.learner->deadline()) return;
+    if (broken_ == Broken::kAServerFetchesWhatItMissed) return;
+    while (const auto question = server.learner->advance(time, date, task_, *server.log)) {
+      const bool is_cut = server.cut_from_peers > 0 && question->server != server.id;
+      server.learner->hear(
+          time, is_cut ? std::nullopt : ask(servers_[raw(question->server)], question->request));
+    }
+  }
+
+  // As a Listener does. What has waited in the socket is dated when it is read.
+  void listen(Recorder& recorder) {
+    Memory& memory = recorder.memory;
+    const auto keep = [&](FeedPacket packet) {
+      packet.arrival = moment().date;
+      packet.reception.listening_since = *memory.listening_since;
+      recorder.spool.push_back(memory.read.emplace_back(std::move(packet)));
+    };
+    const std::vector<FeedPacket>& pictures = the_programme().pictures;
+    for (const std::size_t number : std::exchange(memory.socket, {})) {
+      FeedPacket picture = pictures[number];
+      const bool follows = memory.last_read == number - 1;
+      if (memory.last_read && !follows) picture.loss = Loss::kBefore;
+      memory.read_in_a_row = follows ? memory.read_in_a_row + 1 : 1;
+      if (number % kGroup == kGroup - 1 && memory.read_in_a_row >= kGroup) {
+        heard_.insert(static_cast<BlockIndex>(number / kGroup));
+      }
+      memory.last_read = number;
+      memory.is_silent = false;
+      keep(std::move(picture));
+    }
+    if (!memory.is_silent &&
+        moment().date > pictures[*memory.last_read].arrival + FeedReader::kSilence) {
+      memory.is_silent = true;
+      keep({});
+    }
+  }
+
+  // As a TakeDriver does.
+  void drive(Recorder& recorder) {
+    constexpr std::chrono::seconds kLeadIn{10};
+    Memory& memory = recorder.memory;
+    Take& take = *memory.take;
+    const Moment now = moment();
+    for (const recording::Answer& answer : std::exchange(memory.answers, {})) {
+      take.hear(now.time, answer);
+      memory.deadline = now.time;
+    }
+    while (memory.deadline <= now.time) {
+      if (take.takes_feed()) {
+        for (FeedPacket& packet : std::exchange(memory.read, {})) take.hear(std::move(packet));
+        const bool is_needed = take.needs_the_feed(now.date);
+        if (is_needed != memory.listening_since.has_value()) {
+          memory.listening_since = is_needed ? std::optional(now.date) : std::nullopt;
+        }
+        take.set_listening(is_needed);
+      }
+      const Take::Wants wants = take.advance(now);
+      for (const recording::Call& call : wants.calls) send(recorder, call);
+      while (wants.stored_until && !recorder.spool.empty() &&
+             recorder.spool.front().arrival < *wants.stored_until - kLeadIn) {
+        recorder.spool.pop_front();
+      }
+      if (wants.replacement) replace(recorder, *wants.replacement);
+      memory.deadline = wants.deadline;
+    }
+  }
+
+  void replace(const Recorder& recorder, const Steward::Absentee& absentee) {
+    Request unseat = request_for(Request::UNSEAT, 0);
+    unseat.set_term(absentee.order.term());
+    for (std::uint32_t spare = 0; spare < kServers && recorder.cut_from_store == 0; ++spare) {
+      if (std::ranges::count(absentee.order.voters(), spare) == 0 &&
+          recorder.cut_from[spare] == 0 && ask(servers_[spare], unseat)) {
+        hand_over_vote(store_, absentee.order, absentee.voter, ServerId{spare}, random_.next());
+      }
+    }
+  }
+
+  void recall_the_order(const Memory& memory) {
+    if (memory.order) merge(*memory.order, store_);
+    const auto reply = ask(servers_[random_.below(kServers)], request_for(Request::RECALL, 0));
+    if (Order noted; reply && noted.ParseFromString(reply->chunk().note())) merge(noted, store_);
   }
 
   void follow_the_store(Recorder& recorder) {
-    if (broken_ != Broken::kAnOrderNeverGoesBack) {
-      merge(recorder.memory.order, store_);
-      const auto reply = ask(servers_[random_.below(kServers)], request_for(Request::RECALL, 0));
-      if (Order noted; reply && noted.ParseFromString(reply->chunk().note())) merge(noted, store_);
-    }
-    std::set<std::uint32_t> absent;
-    for (const Order::Feed& feed : store_.feeds()) absent.insert(feed.recorder());
+    Memory& memory = recorder.memory;
+    const Moment now = moment();
+    if (broken_ != Broken::kAnOrderNeverGoesBack) recall_the_order(memory);
+    std::set<std::uint32_t> absent = holders_of(store_);
     for (const Recorder& other : recorders_) {
       if (other.dead == 0 && other.cut_from_store == 0) absent.erase(other.id);
     }
+    const TakeReport::Figures figures =
+        memory.take
+            ? memory.take->report().figures_at(now.date)
+            : TakeReport::Figures{.may_hold_more = !memory.order && !recorder.spool.empty()};
+    note_account(store_, recorder.id, figures.account);
     if (!absent.empty() && broken_ != Broken::kAnAbsentRecorderIsReplaced) {
-      deal_again(store_, recorder.id, [](const FeedUrl&) { return true; }, absent, date());
+      deal_again(store_, recorder.id, [](const FeedUrl&) { return true; }, absent, now.date);
     }
-    recorder.memory.order = store_;
-    if (!names(store_, recorder.id)) recorder.memory = {store_};
-  }
-
-  void look(Recorder& recorder) {
-    Memory& memory = recorder.memory;
-    if (memory.block >= aired()) return;
-    const Heard own = memory.heard.contains(memory.block) ? Heard::kAll : Heard::kNothing;
-    Request request = request_for(Request::LOOK, memory.block);
-    recording::Bid bid;
-    bid.set_recorder(recorder.id);
-    bid.set_whole(own == Heard::kAll);
-    bid.set_joined_late(lost_votes_ == LostVotes::kMayReturn &&
-                        (memory.heard.empty() || memory.block < *memory.heard.begin()));
-    if (memory.deference.may_bid()) *request.mutable_bid() = bid;
-    recording::Look look(kVoters);
-    const std::size_t first = random_.below(kVoters);
-    for (std::size_t place = first; place < first + kVoters; ++place) {
-      const auto reply = ask(recorder, memory.order,
-                             memory.order.voters(static_cast<int>(place % kVoters)), request);
-      if (reply && look.hear(*reply)) break;
+    if (stage_of(store_, now.date) == Stage::kFinishing) store_.set_stopped(true);
+    if (figures.is_whole && !finished_ &&
+        (awaited_holders(store_, absent).empty() || broken_ == Broken::kEachHolderIsAwaited)) {
+      finish();
     }
-    const recording::Sighting& seen = look.sighting();
-    const bool holds_back = memory.deference.holds_back(memory.block, bid, seen.outcome, date());
-    if (seen.cursor || seen.chosen_until > memory.block + (memory.proposal ? 1 : 2)) {
-      go_on(memory, seen.cursor.value_or(memory.cursor));
-      memory.block = std::max(memory.block, seen.chosen_until - 2);
-      return;
-    }
-    const Seconds since_its_end = now_ - (memory.block + 1) * kBlock;
-    memory.ready_at = memory.ready_at.value_or(since_its_end);
-    const Turn turn{memory.cursor.writer() == recorder.id, heard_of(memory.cursor), own};
-    if (holds_back && broken_ != Broken::kAFlawedBlockDefers) return;
-    if (since_its_end < turn.comes_at(*memory.ready_at)) return;
-    Chunk chunk;
-    chunk.mutable_cursor()->set_offset(random_.next());
-    chunk.mutable_cursor()->set_writer(recorder.id);
-    chunk.mutable_cursor()->set_blank(own == Heard::kNothing);
-    const std::uint64_t beaten = memory.proposal ? memory.proposal->highest_ballot() : 0;
-    memory.proposal.emplace(memory.block, kVoters, Proposal::ballot_after(beaten, random_.next()),
-                            chunk, memory.deference.judge_old_logs(bid.joined_late(), date()));
-    put_to_the_vote(recorder, memory.order);
-  }
 
-  static void go_on(Memory& memory, recording::Cursor cursor) {
-    ++memory.block;
-    memory.cursor = std::move(cursor);
-    memory.ready_at.reset();
-    memory.proposal.reset();
-  }
-
-  void put_to_the_vote(Recorder& recorder, const Order& order) {
-    const std::size_t first = random_.below(kVoters);
-    for (std::size_t place = first; place < first + kVoters; ++place) {
-      recorder.memory.writing.emplace_back(
-          [this, &recorder, order, voter = static_cast<int>(place % kVoters)] {
-            Memory& memory = recorder.memory;
-            Proposal& proposal = memory.proposal.value();
-            const auto reply = ask(recorder, order, order.voters(voter), proposal.request());
-            if (!proposal.hear(voter, proposal.request().kind(), reply.value_or(Reply()))) return;
-            memory.writing.clear();
-            if (proposal.state() == Proposal::State::kOpen) put_to_the_vote(recorder, order);
-            if (proposal.state() == Proposal::State::kChosen) {
-              go_on(memory, proposal.chunk().cursor());
-            }
-          });
+    Order order = memory.order.emplace(store_);
+    if (broken_ == Broken::kLateDisksAreAwaited) order.set_disks_gone_ms(2 * order.until_ms());
+    if (!needs_a_take(order, recorder.id, now.date, figures.may_hold_more)) {
+      memory = {.order = store_};
+    } else if (memory.take) {
+      memory.take->amend(order, addresses_);
+    } else {
+      memory.take = std::make_unique<Take>(now, recorder.id, order, addresses_, random_.next());
+      for (const FeedPacket& packet : recorder.spool) memory.take->hear(packet);
     }
   }
 
-  void call_roll(Recorder& recorder) {
-    struct Round {
-      Order order;
-      Request call;
-      std::array<Roll, 2> rolls;
+  // As a Replay does, at the first moment that it may: the chunks of any server, and the voters'
+  // mends.
+  void finish() {
+    const auto is_away = [](const Server& one) { return one.down > 0 || one.unmounted; };
+    if (std::ranges::any_of(servers_, is_away)) return;
+    const auto look = [&](BlockIndex block) {
+      recording::Versions found;
+      for (Server& server : servers_) {
+        const Reply reply = server.log->answer(request_for(Request::LOOK, block));
+        if (reply.verdict() == Reply::CHOSEN) found.live = reply.chunk().cursor();
+        if (reply.has_mend() && std::ranges::count(store_.voters(), raw(server.id)) > 0 &&
+            (!found.mend || has_more(reply.mend().cursor(), *found.mend))) {
+          found.mend = reply.mend().cursor();
+        }
+      }
+      return found;
     };
-    Memory& memory = recorder.memory;
-    const auto round =
-        std::make_shared<Round>(Round{memory.order, request_for(Request::ROLL_CALL, memory.block)});
-    round->call.mutable_chunk()->set_note(memory.order.SerializeAsString());
-    for (Roll& roll : round->rolls) {
-      for (const std::uint32_t voter : memory.order.voters()) {
-        memory.stewarding.emplace_back([this, &recorder, &roll, round, voter] {
-          roll.push_back(ask(recorder, round->order, voter, round->call));
-        });
-      }
-    }
-    for (int voter = 0; voter < memory.order.voters_size(); ++voter) {
-      memory.stewarding.emplace_back([this, &recorder, round, voter] {
-        auto [first, later] = round->rolls;
-        const std::uint32_t server = round->order.voters(voter);
-        if (broken_ == Broken::kASeatTakesBothWitnesses) {
-          later[(voter + 1) % kVoters] = later[(voter + 2) % kVoters];
-        }
-        const LostVotes lost =
-            broken_ == Broken::kLateDisksAreAwaited ? LostVotes::kGivenUp : lost_votes_;
-        if (const auto seat = seat_for(voter, first, later, round->call.block(), lost)) {
-          ask(recorder, round->order, server, *seat);
-        }
-        auto& absent_since = recorder.memory.absent_since;
-        if (first[voter]) {
-          absent_since.erase(server);
-        } else if (now_ > absent_since.try_emplace(server, now_).first->second + 3 &&
-                   recording::count_able(first) >= recording::majority_of(kVoters)) {
-          replace(recorder, round->order, server);
-        }
-      });
-    }
-  }
-
-  void replace(const Recorder& recorder, const Order& order, std::uint32_t absent) {
-    for (std::uint32_t spare = 0; spare < kServers && recorder.cut_from_store == 0; ++spare) {
-      if (std::ranges::count(order.voters(), spare) == 0 &&
-          ask(recorder, order, spare, request_for(Request::UNSEAT, 0))) {
-        hand_over_vote(store_, order, ServerId{absent}, ServerId{spare}, random_.next());
-      }
+    Splicer splicer(kBlocks, look);
+    finished_.emplace();
+    for (BlockIndex block = 0; block < kBlocks; ++block) {
+      const recording::Versions found = look(block);
+      const bool takes_the_mend = found.is_mended() && splicer.takes_the_mend(block);
+      finished_->push_back((takes_the_mend ? found.mend : found.live).value_or(Cursor()));
     }
   }
 
@@ -452,39 +545,55 @@ class Model {
   std::uint64_t kinds_ = random_.next();  // of fault, a bit each
   Faults faults_;
   Broken broken_;
-  Seconds now_ = 0;
+  Seconds now_ = -2;
   Seconds last_change_ = 0;
   std::multimap<Seconds, std::function<void()>> to_come_;
-  Order store_;
-  Order backup_;
-  LostVotes lost_votes_ = LostVotes::kMayReturn;
+  std::multimap<Seconds, std::function<void()>> on_the_wire_;
+  Order store_ = the_programme().order;
+  ServerAddresses addresses_;
+  recording::Learner::Task task_{timeline_of(store_)};
   std::array<Server, kServers> servers_;
   std::array<Recorder, kRecorders> recorders_;
   std::uint32_t next_id_ = 0;
-  std::map<BlockIndex, recording::Cursor> shown_;
+  std::size_t sent_ = 0;
+  std::set<BlockIndex> heard_;  // whole, by some recorder
+  std::map<BlockIndex, Shown> shown_;
+  std::optional<std::vector<Cursor>> finished_;
   std::string breach_;
 };
 
+constexpr int kSeedsInAShare = 25;
+
 // Empty if no seed breaks a promise.
-std::string first_breach(Faults faults, Broken broken) {
-  const std::uint64_t seeds = faults == Faults::kAtOnce ? 250 : 50;
-  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+std::string first_breach(Faults faults, Broken broken, int first_share, int shares = 1) {
+  for (int seed = first_share * kSeedsInAShare + 1; seed <= (first_share + shares) * kSeedsInAShare;
+       ++seed) {
     const std::string breach = Model(seed, faults, broken).run();
     if (!breach.empty()) return fmt::format("{}, with seed {}", breach, seed);
   }
   return "";
 }
 
-TEST(RecordingModel, OneFailureAtATimeLosesNoBlock) {
-  EXPECT_EQ(first_breach(Faults::kOneAtATime, Broken::kNothing), "");
+class InTurn : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(RecordingModel, InTurn, testing::Range(0, 2));
+
+TEST_P(InTurn, OneFailureAtATimeLosesNoPicture) {
+  EXPECT_EQ(first_breach(Faults::kOneAtATime, Broken::kNothing, GetParam()), "");
 }
 
-TEST(RecordingModel, RecordersThatCatchUpLoseNoBlockThatEitherHeard) {
-  EXPECT_EQ(first_breach(Faults::kOutagesOfTheServers, Broken::kNothing), "");
+TEST_P(InTurn, RecordersThatCatchUpLoseNoPictureThatEitherHeard) {
+  EXPECT_EQ(first_breach(Faults::kOutagesOfTheServers, Broken::kNothing, GetParam()), "");
 }
 
-TEST(RecordingModel, FailuresAtOnceChangeNoBlockAndItStillEnds) {
-  EXPECT_EQ(first_breach(Faults::kAtOnce, Broken::kNothing), "");
+TEST_P(InTurn, FailuresAtOnceLoseNoBlockThatWasHeardWhileTheDisksLast) {
+  EXPECT_EQ(first_breach(Faults::kAtOnceButNoDiskIsLost, Broken::kNothing, GetParam()), "");
+}
+
+class AtOnce : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(RecordingModel, AtOnce, testing::Range(0, 10));
+
+TEST_P(AtOnce, FailuresChangeNoBlockAndItStillEnds) {
+  EXPECT_EQ(first_breach(Faults::kAtOnce, Broken::kNothing, GetParam()), "");
 }
 
 struct Sabotage {
@@ -499,14 +608,19 @@ constexpr std::array kSabotages{
     Sabotage{Broken::kLateDisksAreAwaited, Faults::kAtOnce, "has changed"},
     Sabotage{Broken::kAnOldTermIsRefused, Faults::kAtOnce, "has changed"},
     Sabotage{Broken::kAnOrderNeverGoesBack, Faults::kOneAtATime, "never ends"},
-    Sabotage{Broken::kAFlawedBlockDefers, Faults::kOutagesOfTheServers, "is lost"},
-    Sabotage{Broken::kAnAbsentRecorderIsReplaced, Faults::kOneAtATime, "never ends"}};
+    Sabotage{Broken::kAFlawedBlockDefers, Faults::kOutagesOfTheServers, "has a gap"},
+    Sabotage{Broken::kAnAbsentRecorderIsReplaced, Faults::kOneAtATime, "never ends"},
+    Sabotage{Broken::kAGapIsMended, Faults::kAtOnceButNoDiskIsLost, "is lost"},
+    Sabotage{Broken::kEachHolderIsAwaited, Faults::kAtOnceButNoDiskIsLost, "is lost"},
+    Sabotage{Broken::kABacklogIsSpooled, Faults::kAtOnceButNoDiskIsLost, "is lost"},
+    Sabotage{Broken::kAServerFetchesWhatItMissed, Faults::kAtOnceButNoDiskIsLost, "never ends"}};
 
 TEST_P(EachRule, DoesHarmWhenItIsBroken) {
   const Sabotage& sabotage = kSabotages.at(GetParam());
-  EXPECT_THAT(first_breach(sabotage.faults, sabotage.rule), testing::HasSubstr(sabotage.harm));
+  EXPECT_THAT(first_breach(sabotage.faults, sabotage.rule, 0, 10),
+              testing::HasSubstr(sabotage.harm));
 }
 INSTANTIATE_TEST_SUITE_P(RecordingModel, EachRule, testing::Range(0, int{kSabotages.size()}));
 
 }  // namespace
-}  // namespace kvod::capture
+}  // namespace kvod::capture::test

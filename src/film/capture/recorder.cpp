@@ -170,7 +170,7 @@ void Recorder::read(Orders& stored) {
       merge(job.order, *order);
       job.order = *order;
     } else if (failure.empty() && unreadable.empty()) {
-      std::shared_ptr<Take> ended = std::move(job.take);
+      std::shared_ptr<TakeDriver> ended = std::move(job.take);
       jobs_.erase(id);
       lock.unlock();  // since a take is slow to end
       ended.reset();
@@ -272,7 +272,7 @@ void Recorder::take_up() {
   const std::optional<Date> now = site_.agreed_date();
   if (!now) return keep_vigils();
   // Both outlive the lock, since they are slow to end.
-  std::vector<std::shared_ptr<Take>> ended;
+  std::vector<std::shared_ptr<TakeDriver>> ended;
   std::deque<Vigil> vigils;
   const std::scoped_lock lock(mutex_);
   if (!has_read_orders_ && steady_now() < started_ + kTimeToRead) return;
@@ -290,7 +290,7 @@ void Recorder::take_up() {
       job.take->amend(job.order, servers_);
     } else {
       spdlog::info("takes up the order for \"{}\"", job.order.name());
-      job.take = std::make_shared<Take>(site_, ports_, job.order, servers_, std::move(vigil));
+      job.take = std::make_shared<TakeDriver>(site_, ports_, job.order, servers_, std::move(vigil));
     }
   }
 }

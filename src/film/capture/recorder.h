@@ -4,7 +4,7 @@
 
 #include "film/capture/attendance.h"
 #include "film/capture/notebook.h"
-#include "film/capture/take.h"
+#include "film/capture/take_driver.h"
 
 namespace kvod::capture {
 
@@ -13,8 +13,8 @@ class Recorder {
  public:
   struct Status {
     bool has_read_orders = false;
-    std::map<std::string, Take::Figures> takes;  // by the title's name
-    std::set<std::uint32_t> counted_on;          // the recorders of orders that have yet to end
+    std::map<std::string, TakeReport::Figures> takes;  // by the title's name
+    std::set<std::uint32_t> counted_on;  // the recorders of orders that have yet to end
     Troubles troubles;
   };
 
@@ -25,7 +25,7 @@ class Recorder {
  private:
   struct Job {
     Order order;
-    std::shared_ptr<Take> take;
+    std::shared_ptr<TakeDriver> take;
     std::shared_ptr<Vigil> vigil = std::make_shared<Vigil>();  // empty once there is a take
     bool has_unread_spool = false;  // from a vigil or a restart. Only a take can tell what it holds
     std::optional<Extent> listed;

@@ -1,95 +1,81 @@
 #pragma once
 
-#include "base/core/trouble.h"
-#include "film/capture/duty.h"
-#include "film/capture/feed/listener.h"
 #include "film/capture/steward.h"
+#include "film/capture/take_report.h"
 #include "film/capture/trail.h"
 
 namespace kvod::capture {
 
-// Hears and spools an order's feed while its recorder lacks the date, without which no block can be
-// cut. A take then goes on with both parts, so that the feed has no break.
-struct Vigil {
-  std::unique_ptr<Spool> spool;
-  std::unique_ptr<Listener> listener;
-
-  // Keeps the references. Does nothing if it is listening, and throws Error if it cannot.
-  void listen(const Site& site, Ports& ports, const Order& order);
-};
-
-// One recorder's work on one order, on a thread of its own: it hears the feed, and sees each block
-// through to the servers. Once the order has its format, it needs no store.
+// One recorder's work on one order: it is given the feed, and sees each block through to the
+// servers. Once the order has its format, it needs no store. It takes its time from outside, and
+// does no I/O. See journal/a-recorder-without-threads.md.
 class Take {
  public:
-  struct Figures {
-    BlockIndex blocks = 0;  // that either recorder has stored, and this one has gone past
-    std::uint64_t written = 0;
-    std::uint64_t kept = 0;  // of those
-    std::uint64_t mended = 0;
-    std::uint64_t missing_frames = 0;
-    Seconds behind = 0;  // the air, at the end of the last stored block
-    bool is_whole = false;
-    std::optional<Date> held_since;  // if it has enough of the programme to give it a format
-    bool may_hold_more = true;       // of the feed than is stored
-    Account account;
-
-    bool is_late() const;
+  struct Wants : Steward::Wants {
+    // To be stored with the first voters. The answer goes to `amend`, or to `fail`.
+    std::optional<Format> format;
+    std::optional<Date> stored_until;  // so the spool may let go of what came before
   };
+  enum class Failure : std::uint8_t { kPassing, kUnrecordable };
 
-  // Keeps the references.
-  Take(const Site& site, Ports& ports, Order order, ServerAddresses servers, Vigil vigil);
+  Take(Moment now, std::uint32_t recorder, Order order, ServerAddresses servers,
+       std::uint64_t seed);
 
-  // All four are for any thread.
-  Order order() const;
+  const TakeReport& report() const { return report_; }
+  bool needs_the_feed(Date now) const;
+  // A block that is before the voters must stay as it was laid out, so the next two wait for this.
+  bool takes_feed() const { return phase_ == Phase::kPlanning; }
+
+  void hear(FeedPacket packet);
+  void set_listening(bool is_listening);
+  void hear(Time now, const recording::Answer& answer);
   void amend(const Order& order, const ServerAddresses& servers);
-  Figures figures() const;
-  Troubles troubles() const;
+  // It tries again after a rest. That goes also for what `advance` throws.
+  void fail(Time now, std::string why, Failure failure);
+  // A step that decodes or encodes may be long, so it wants no calls, whose time would run out.
+  Wants advance(Moment now);
+
+  // While its format is being stored: when the title must begin at the latest, by the store's copy
+  // of the order. Empty if it is too soon to tell.
+  std::optional<Date> start_if_due(const Order& stored, Date now);
 
  private:
-  // What this recorder has heard of the blocks that have been stored, whoever wrote them.
-  struct Hearing {
-    bool has_joined = false;  // it has heard one whole since it began, and not just recalled it
-    std::optional<BlockIndex> whole_until;  // the end of the last one that it had whole
-    std::optional<int> silent_track;        // in the latest one, like the next
-    std::optional<std::string> unrecorded_sound;
+  enum class Phase : std::uint8_t {
+    kPlanning,  // or surveying, while there is no format
+    kPlanned,
+    kLooking,
+    kCutting,
+    kCut,
+    kStoring
   };
 
-  bool is_joining_at(BlockIndex block) const;
-  std::optional<Trouble> trouble_of_hearing(const std::string& losses) const;  // under the mutex
-  void pass(Trail& trail, const recording::Sighting& seen);
-  void run(const std::stop_token& stop);
-  void watch_voters(const std::stop_token& stop);
-  ServerAddresses servers() const;
-  void listen();
-  void recall(const std::stop_token& stop);
-  void await_format(const std::stop_token& stop);
-  void hold(const Order& known, std::optional<Date> since);
-  void note_whether_it_holds_more(const Order& known, bool holds_more);
-  void record(const std::stop_token& stop);
-  Seconds take_a_step(Trail& trail);
-  void count(Trail::Step step, const Cutter::Block& made);
+  std::optional<Format> survey(Time now);
+  void plan(Moment now);
+  void cut();
+  void ask(Moment now);
+  void judge(Moment now, Wants& wants);
+  void learn_the_outcome(Moment now, Wants& wants);
+  void pass(Moment now, Wants& wants);
+  void rest(Time now, Seconds length);
+  void note_whether_it_holds_more(bool holds_more);
 
-  const Site& site_;
-  Ports& ports_;
-  const std::unique_ptr<Spool> spool_;
-  bool has_recalled_ = false;
+  TakeReport report_;
+  ServerAddresses servers_;
   Cutter cutter_;
   std::optional<Trail> trail_;  // once there is a format
   CurrentPanel panel_;
-  bool is_unrecordable_ = false;  // so it holds nothing against a call-off
-  Date began_;
-  mutable std::mutex mutex_;  // guards the next eight
-  Order order_;
-  Figures figures_;
-  Hearing hearing_;
-  std::string failure_;
-  std::unique_ptr<Listener> listener_;
-  ServerAddresses servers_;
-  std::vector<std::string> unable_voters_;
-  BlockIndex stored_until_ = 0;  // which is ahead of a recorder that mends, or has a long path
-  std::jthread thread_;          // last, so that they end first
-  std::jthread watching_;        // apart, since a roll call waits for a server that hangs
+  Steward steward_;
+  bool is_listening_ = false;
+  bool is_unrecordable_ = false;    // so it holds nothing against a call-off
+  Date surveyed_since_;             // when the first picture of its own format came
+  std::optional<Date> able_since_;  // to store that format
+  Phase phase_ = Phase::kPlanning;
+  Time rests_until_;
+  bool has_just_worked_ = false;  // so the voters have the next turn
+  recording::Sighting seen_;      // like the rest, of the present block
+  Trail::Step step_ = Trail::Step::kWait;
+  recording::Chunk chunk_;
+  bool is_kept_ = false;
 };
 
 }  // namespace kvod::capture

@@ -3,17 +3,15 @@
 #include <gtest/gtest.h>
 
 #include "film/capture/cut/format.h"
-#include "film/media/test_support.h"
-#include "film/replication/film_service.h"
-#include "operate/cluster/local.h"
 
 namespace kvod::capture {
 namespace {
 
 using namespace std::chrono_literals;
 
-// The programme is long over, and its server has every block, so no block makes the take wait.
-TEST(Take, StopsThoughItIsFarBehindTheAir) {
+// The programme is long over, and its server has every block, so no block makes the take wait. Its
+// driver looks for a request to stop after each turn.
+TEST(Take, GoesPastOneBlockInATurnAtMostThoughItIsFarBehindTheAir) {
   const Date began = to_date(1'800'000'000);
   Order order;
   order.set_id(1);
@@ -27,34 +25,18 @@ TEST(Take, StopsThoughItIsFarBehindTheAir) {
   format.set_rate_den(1);
   format.set_live_since_ms(ms_of(began));
 
-  std::atomic<BlockIndex> asked_for = 0;
-  const auto say_that_it_is_chosen = [&](TitleId, const std::string& bytes) {
-    recording::Request request;
-    EXPECT_TRUE(request.ParseFromString(bytes));
-    asked_for = request.block();
-    std::this_thread::sleep_for(10ms);  // so that all of them would take over a minute
-    recording::Reply reply;
-    reply.set_verdict(recording::Reply::CHOSEN);
-    return reply.SerializeAsString();
-  };
-  const cluster::LoopbackSlice slice;
-  const media::testing::TemporaryFolder folder;
-  const Address address{slice.box_ip(1), 9000};
-  const Site site{.ip = address.ip,
-                  .folder = folder / "spools",
-                  .cluster = {.keys = auth::Keys::from_seed(1)},
-                  .agreed_date = [=] { return began + 2h; }};
-  media::AssetFolder disk(folder / "disk", ServerId{0});
-  const replication::FilmService server(address, site.cluster.keys, disk, say_that_it_is_chosen);
-  Ports ports(site.ip);
-  {
-    const Take take(site, ports, order, {{ServerId{0}, address}}, {});
-    const auto give_up = std::chrono::steady_clock::now() + 2min;
-    for (; take.figures().blocks < 3; std::this_thread::sleep_for(10ms)) {
-      ASSERT_LT(std::chrono::steady_clock::now(), give_up);
+  const Moment now{Time(1s), began + 2h};
+  Take take(now, 0, order, {{ServerId{0}, {}}}, 1);
+  recording::Reply chosen;
+  chosen.set_verdict(recording::Reply::CHOSEN);
+  for (int turn = 0; turn < 100; ++turn) {
+    const BlockIndex before = take.report().counted.blocks;
+    for (const recording::Call& call : take.advance(now).calls) {
+      take.hear(now.time, {call.number, chosen});
     }
+    ASSERT_LE(take.report().counted.blocks, before + 1);
   }
-  EXPECT_LT(asked_for, timeline_of(order).blocks() - 1);
+  EXPECT_GE(take.report().counted.blocks, 25);
 }
 
 }  // namespace

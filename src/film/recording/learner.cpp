@@ -1,19 +1,11 @@
 #include "film/recording/learner.h"
 
-#include <spdlog/spdlog.h>
-
-#include <ranges>
-
-#include "film/replication/keeper.h"
-
 namespace kvod::recording {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kBetweenRounds = 100ms;
-constexpr Duration kBetweenTidyings = 2s;
-constexpr Duration kPatience = 1s;
 constexpr Duration kShunFor = 3s;
 // For a recording that has stopped coming, or of which some block is nowhere.
 constexpr Duration kRestWhenStuck = 1s;
@@ -24,182 +16,125 @@ constexpr int kMostAtOnce = 16;
 // A server with no vote hears of a block only by asking, so it begins before the block is due.
 constexpr std::chrono::milliseconds kAskEarly{500};
 
-Time steady_now() { return std::chrono::steady_clock::now(); }
-
 }  // namespace
 
-Learner::Learner(ServerId self, const auth::Keys& keys, Recordings& recordings,
-                 const media::GeneratedCatalog& generated)
-    : self_(self),
-      keys_(keys),
-      recordings_(recordings),
-      generated_(generated),
-      thread_(std::bind_front(&Learner::run, this)) {}
-
-void Learner::follow(const Directory& directory, std::span<const TitleId> changed) {
-  for (const TitleId id : changed) {
-    live_.erase(id);
-    const Title* title = directory.find(id);
-    if (title == nullptr || generated_.find(id) != nullptr) continue;
-    if (title->timeline.extent.live_since) live_.insert(id);
+std::optional<Learner::Question> Learner::advance(Time now, Date date, const Task& task,
+                                                  const ChunkLog& log) {
+  if (lesson_) return Question{asked_ = self_, *std::exchange(lesson_, std::nullopt)};
+  copies_mends_at_ = task.timeline ? (copies_mends_at_ == kNever ? now : copies_mends_at_) : kNever;
+  if (work_ == Work::kNone && now >= fetches_at_) {
+    due_ = task.timeline ? task.timeline->blocks_stored(date + kAskEarly) : 0;
+    known_until_ = std::max({known_until_, log.voting_on(), log.chosen().hull().until});
+    if (now >= doubts_that_at_) nowhere_ = {};
+    fetches_at_ = now + kBetweenRounds;
+    begin(Work::kFetching);
+    block_ = settled(log).first_absent(0);
   }
-  Plan plan{.servers = directory.servers, .purged = directory.purged};
-  for (const TitleId id : live_) {
-    if (!recordings_.find(id) && !replication::belongs_on(self_, directory, id)) continue;
-    Task task{directory.find(id)->timeline, directory.copies_of(id)};
-    for (const ServerId server : directory.rank_servers(id, Title::kUsualCopies + 1)) {
-      if (std::ranges::count(task.sources, server) == 0) task.sources.push_back(server);
-    }
-    plan.tasks[id] = std::move(task);
+  if (work_ == Work::kFetching) {
+    if (std::optional<Question> question = fetch(now, task, log)) return question;
+    if (taken_ > 0) fetches_at_ = taken_ == kMostAtOnce ? now : now + kBetweenRounds;
+    work_ = Work::kNone;
   }
-  const std::scoped_lock lock(mutex_);
-  plan_ = std::make_shared<const Plan>(std::move(plan));
+  // No viewer waits for a mend, so this is seldom, and after the chunks.
+  if (work_ == Work::kNone && now >= copies_mends_at_) begin(Work::kCopyingMends);
+  if (work_ != Work::kCopyingMends) return std::nullopt;
+  if (std::optional<Question> question = copy_mends(now, task)) return question;
+  copies_mends_at_ = now + (taken_ == kMostAtOnce ? kBetweenRounds : kBetweenSearches);
+  work_ = Work::kNone;
+  return std::nullopt;
 }
 
-void Learner::run(const std::stop_token& stop) {
-  Time tidy_at;
-  std::mutex resting;
-  while (!stop.stop_requested()) {
-    std::unique_lock lock(mutex_);
-    const std::shared_ptr<const Plan> plan = plan_;
-    lock.unlock();
-    bool has_more = false;
-    const auto attempt = [](const auto& work) {
-      try {
-        work();
-      } catch (const std::runtime_error& error) {
-        spdlog::debug("cannot look after a recording: {}", error.what());  // the disk says why
-      }
-    };
-    if (steady_now() >= tidy_at) {
-      tidy_at = steady_now() + kBetweenTidyings;
-      attempt([&] { tidy(plan ? *plan : Plan{}); });
-    }
-    if (plan) {
-      std::map<TitleId, Task> tasks = plan->tasks;
-      // Recorders go on while the store is down, and so may be ahead of the catalog.
-      for (const TitleId title : recordings_.list()) {
-        const auto servers = std::views::keys(plan->servers);
-        tasks.try_emplace(title, Task{.sources = {servers.begin(), servers.end()}});
-      }
-      std::erase_if(progress_, [&](const auto& each) { return !tasks.contains(each.first); });
-      for (const auto& task : tasks) {
-        attempt([&] { has_more |= catch_up(*plan, task.first, task.second); });
-        attempt([&] { copy_mends(*plan, task.first, task.second); });
-      }
-    }
-    std::unique_lock rest(resting);
-    std::condition_variable_any().wait_for(rest, stop, kBetweenRounds, [&] { return has_more; });
-  }
+void Learner::begin(Work work) {
+  work_ = work;
+  source_ = 0;
+  lacks_an_answer_ = false;
+  taken_ = 0;
 }
 
-void Learner::tidy(const Plan& plan) {
-  recordings_.scan();
-  for (const TitleId title : recordings_.list()) {
-    const auto untouched_for = std::filesystem::file_time_type::clock::now() -
-                               std::filesystem::last_write_time(recordings_.path_of(title));
-    const bool abandoned = !plan.servers.empty() && !plan.tasks.contains(title) &&
-                           untouched_for > replication::Keeper::kUnknownGrace;
-    if (plan.purged.contains(title) || abandoned) recordings_.remove(title);
+std::optional<Learner::Question> Learner::fetch(Time now, const Task& task, const ChunkLog& log) {
+  while (block_ < std::max(due_, known_until_) && taken_ < kMostAtOnce) {
+    if (log.has(block_)) {
+      ++taken_;
+    } else if (const std::optional<ServerId> source = next_source(now, task)) {
+      Question question{*source};
+      question.request.set_kind(Request::FETCH);
+      question.request.set_block(block_);
+      return question;
+    } else if (!goes_past_a_failure(now, log)) {
+      break;
+    }
+    block_ = settled(log).first_absent(block_ + 1);
+    source_ = 0;
+    lacks_an_answer_ = false;
   }
+  return std::nullopt;
 }
 
-// Returns whether there is more to fetch at once.
-bool Learner::catch_up(const Plan& plan, TitleId title, const Task& task) {
-  Progress& progress = progress_[title];
-  if (steady_now() < progress.rests_until) return false;
-  const std::shared_ptr<ChunkLog> log = recordings_.open(title);
-  const Date date = floor<std::chrono::milliseconds>(std::chrono::system_clock::now());
-  const BlockIndex due = task.timeline ? task.timeline->blocks_stored(date + kAskEarly) : 0;
-  progress.known_until =
-      std::max({progress.known_until, log->voting_on(), log->chosen().hull().until});
-
-  if (steady_now() >= progress.doubts_that_at) progress.nowhere = {};
-  const auto settled = [&] {
-    BlockSet blocks = log->chosen();
-    blocks.insert(progress.nowhere);
-    return blocks;
-  };
-
-  int fetched = 0;
-  for (BlockIndex block = settled().first_absent(0);
-       block < std::max(due, progress.known_until) && fetched < kMostAtOnce;
-       block = settled().first_absent(block + 1)) {
-    const Fetched outcome = fetch(plan, title, block, task, *log);
-    if (outcome == Fetched::kIt) {
-      ++fetched;
-      continue;
-    }
-    if (outcome == Fetched::kNobodyHasIt && block + ChunkLog::kMostLacking < progress.known_until) {
-      progress.nowhere.insert(block);
-      progress.doubts_that_at = steady_now() + kBetweenSearches;
-      continue;
-    }
-    const BlockIndex behind = std::max(due, progress.known_until) - block;
-    if (behind > ChunkLog::kMostLacking) progress.rests_until = steady_now() + kRestWhenStuck;
-    // One lost block must not keep a server from the rest, but a long run of them is an outage.
-    const BlockIndex failures = block + 1 - (settled() & BlockRange{0, block}).size();
-    if (block >= progress.known_until || failures > ChunkLog::kMostLacking) break;
+bool Learner::goes_past_a_failure(Time now, const ChunkLog& log) {
+  if (!lacks_an_answer_ && block_ + ChunkLog::kMostLacking < known_until_) {
+    nowhere_.insert(block_);
+    doubts_that_at_ = now + kBetweenSearches;
+    return true;
   }
-  const BlockIndex held = log->chosen().size();
-  recordings_.set_served(
-      title, held > 0 && progress.known_until - settled().size() <= ChunkLog::kMostLacking);
-  if (fetched > 0) progress.rests_until = {};
-  return fetched == kMostAtOnce;
+  const BlockIndex behind = std::max(due_, known_until_) - block_;
+  if (behind > ChunkLog::kMostLacking) fetches_at_ = now + kRestWhenStuck;
+  // One lost block must not keep a server from the rest, but a long run of them is an outage.
+  const BlockIndex failures = block_ + 1 - (settled(log) & BlockRange{0, block_}).size();
+  return block_ < known_until_ && failures <= ChunkLog::kMostLacking;
 }
 
-Learner::Fetched Learner::fetch(const Plan& plan, TitleId title, BlockIndex block, const Task& task,
-                                ChunkLog& log) {
-  Request request;
-  request.set_kind(Request::FETCH);
-  request.set_block(block);
-  Fetched failure = Fetched::kNobodyHasIt;
-  for (const ServerId server : task.sources) {
+std::optional<Learner::Question> Learner::copy_mends(Time now, const Task& task) {
+  const std::optional<ServerId> source =
+      taken_ < kMostAtOnce ? next_source(now, task) : std::nullopt;
+  if (!source) return std::nullopt;
+  return Question{*source, mends_[*source].request()};
+}
+
+std::optional<ServerId> Learner::next_source(Time now, const Task& task) {
+  for (; source_ < task.sources.size(); ++source_) {
+    const ServerId server = task.sources[source_];
     if (server == self_) continue;
-    std::optional<Reply> reply = ask(plan, server, title, request);
-    if (!reply) {
-      failure = Fetched::kNoAnswer;
-      continue;
-    }
-    BlockIndex& known_until = progress_[title].known_until;
-    known_until = std::max(known_until, reply->chosen_until());
-    if (reply->verdict() != Reply::CHOSEN) continue;
-    request.set_kind(Request::TEACH);
-    request.mutable_chunk()->Swap(reply->mutable_chunk());
-    recordings_.answer(title, request.SerializeAsString());
-    return log.has(block) ? Fetched::kIt : Fetched::kNoAnswer;
+    if (now >= shunned_[server]) return asked_ = server;
+    lacks_an_answer_ = true;
   }
-  return failure;
+  return std::nullopt;
 }
 
-// No viewer waits for a mend, so this is seldom, and after the chunks.
-void Learner::copy_mends(const Plan& plan, TitleId title, const Task& task) {
-  Progress& progress = progress_[title];
-  if (!task.timeline || steady_now() < progress.copy_mends_at) return;
-  const auto keep = [&](const Request& mend) {
-    recordings_.answer(title, mend.SerializeAsString());
-  };
-  int left = kMostAtOnce;
-  for (const ServerId server : task.sources) {
-    MendCopier& copier = progress.mends[server];
-    for (; server != self_ && left > 0; --left) {
-      const std::optional<Reply> reply = ask(plan, server, title, copier.request());
-      if (!reply || !copier.hear(*reply, keep)) break;
-    }
+void Learner::hear(Time now, const std::optional<Reply>& reply) {
+  if (asked_ == self_) {
+    if (reply) return;
+    // Its own disk has failed, so a mend that was not kept must be asked for again.
+    mends_.clear();
+    if (work_ == Work::kCopyingMends) copies_mends_at_ = now + kBetweenSearches;
+    fetches_at_ = now + kBetweenRounds;
+    work_ = Work::kNone;
+  } else if (!reply) {
+    shunned_[asked_] = now + kShunFor;
+    lacks_an_answer_ = true;
+    ++source_;
+  } else if (work_ == Work::kCopyingMends) {
+    const bool has_more = mends_[asked_].hear(*reply, [&](const Request& mend) { lesson_ = mend; });
+    taken_ += has_more ? 1 : 0;
+    source_ += has_more ? 0 : 1;
+  } else {
+    known_until_ = std::max(known_until_, reply->chosen_until());
+    ++source_;
+    if (reply->verdict() != Reply::CHOSEN) return;
+    lacks_an_answer_ = true;  // unless the log takes it
+    lesson_.emplace().set_kind(Request::TEACH);
+    lesson_->set_block(block_);
+    *lesson_->mutable_chunk() = reply->chunk();
   }
-  if (left > 0) progress.copy_mends_at = steady_now() + kBetweenSearches;
 }
 
-std::optional<Reply> Learner::ask(const Plan& plan, ServerId server, TitleId title,
-                                  const Request& request) {
-  Source& source = sources_[server];
-  if (const Address address = plan.servers.at(server); source.address != address) {
-    source = {address, std::make_unique<RemoteLog>(server, address, keys_, kPatience)};
-  }
-  if (steady_now() < source.shunned_until) return std::nullopt;
-  std::optional<Reply> reply = source.log->ask(title, request);
-  if (!reply) source.shunned_until = steady_now() + kShunFor;
-  return reply;
+bool Learner::may_serve(const ChunkLog& log) const {
+  return !log.chosen().empty() && known_until_ - settled(log).size() <= ChunkLog::kMostLacking;
+}
+
+BlockSet Learner::settled(const ChunkLog& log) const {
+  BlockSet blocks = log.chosen();
+  blocks.insert(nowhere_);
+  return blocks;
 }
 
 }  // namespace kvod::recording

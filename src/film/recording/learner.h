@@ -1,70 +1,69 @@
 #pragma once
 
-#include <thread>
+#include <map>
 
-#include "base/core/directory.h"
-#include "film/media/generated.h"
+#include "base/core/timeline.h"
+#include "film/recording/chunk_log.h"
 #include "film/recording/mends.h"
-#include "film/recording/recordings.h"
-#include "film/recording/remote_log.h"
 
 namespace kvod::recording {
 
-// Keeps one server's recordings up with its peers', on a thread of its own. It fetches the chunks
-// and mends that the server has missed, takes up a recording that has come to belong here, and
-// deletes those that were purged.
+// Keeps one server's log of one recording up with its peers'. It fetches the chunks and mends that
+// the log has missed. It takes its time from outside, and does no I/O.
+//
+// Its owner calls `advance`, has the question put, and gives the answer to `hear`, until there is
+// no question. It begins again at the deadline.
 class Learner {
  public:
-  // Keeps the references.
-  Learner(ServerId self, const auth::Keys& keys, Recordings& recordings,
-          const media::GeneratedCatalog& generated);
-
-  // Call whenever the directory has changed. Nothing is fetched or deleted before the first call.
-  void follow(const Directory& directory, std::span<const TitleId> changed);
-
- private:
   struct Task {
     std::optional<Timeline> timeline;  // once the catalog lists the recording
     std::vector<ServerId> sources;
   };
-  struct Plan {
-    std::map<TitleId, Task> tasks;
-    std::map<ServerId, Address> servers;
-    std::set<TitleId> purged;
+  struct Question {
+    ServerId server{};  // its own, for what it has fetched
+    Request request;
   };
-  struct Source {
-    Address address;
-    std::unique_ptr<RemoteLog> log;
-    Time shunned_until;
-  };
-  struct Progress {
-    BlockIndex known_until = 0;  // some server has the blocks before this
-    Time rests_until;
-    BlockSet nowhere;  // earlier blocks that every peer has said that it lacks
-    Time doubts_that_at;
-    std::map<ServerId, MendCopier> mends;
-    Time copy_mends_at;
-  };
-  enum class Fetched : std::uint8_t { kIt, kNobodyHasIt, kNoAnswer };
+  // Until when each server that has failed to answer is left alone.
+  using Shunned = std::map<ServerId, Time>;
 
-  void run(const std::stop_token& stop);
-  void tidy(const Plan& plan);
-  bool catch_up(const Plan& plan, TitleId title, const Task& task);
-  Fetched fetch(const Plan& plan, TitleId title, BlockIndex block, const Task& task, ChunkLog& log);
-  void copy_mends(const Plan& plan, TitleId title, const Task& task);
-  std::optional<Reply> ask(const Plan& plan, ServerId server, TitleId title,
-                           const Request& request);
+  // Keeps the reference, which all of a server's learners share.
+  Learner(ServerId self, Shunned& shunned) : self_(self), shunned_(shunned) {}
+
+  // `task` and `log` stay the same until there is no question.
+  std::optional<Question> advance(Time now, Date date, const Task& task, const ChunkLog& log);
+  void hear(Time now, const std::optional<Reply>& reply);
+  Time deadline() const { return std::min(fetches_at_, copies_mends_at_); }
+
+  // Whether the log has caught up, so that it may be offered to viewers.
+  bool may_serve(const ChunkLog& log) const;
+
+ private:
+  enum class Work : std::uint8_t { kNone, kFetching, kCopyingMends };
+
+  void begin(Work work);
+  std::optional<Question> fetch(Time now, const Task& task, const ChunkLog& log);
+  bool goes_past_a_failure(Time now, const ChunkLog& log);
+  std::optional<Question> copy_mends(Time now, const Task& task);
+  std::optional<ServerId> next_source(Time now, const Task& task);
+  BlockSet settled(const ChunkLog& log) const;
 
   ServerId self_;
-  auth::Keys keys_;
-  Recordings& recordings_;
-  const media::GeneratedCatalog& generated_;
-  std::set<TitleId> live_;  // the catalog's live editions; only for `follow`
-  std::mutex mutex_;        // guards the next
-  std::shared_ptr<const Plan> plan_;
-  std::map<ServerId, Source> sources_;
-  std::map<TitleId, Progress> progress_;
-  std::jthread thread_;  // last, so that it ends first
+  Shunned& shunned_;
+  Time fetches_at_;
+  Time copies_mends_at_ = kNever;  // until the catalog lists the recording
+  BlockIndex known_until_ = 0;     // some server has the blocks before this
+  BlockSet nowhere_;               // earlier blocks that every peer has said that it lacks
+  Time doubts_that_at_;
+  std::map<ServerId, MendCopier> mends_;
+
+  Work work_ = Work::kNone;  // the rest are of this spell of it
+  BlockIndex due_ = 0;
+  BlockIndex block_ = 0;
+  std::size_t source_ = 0;  // its place in the task
+  bool lacks_an_answer_ = false;
+  int taken_ = 0;
+  ServerId asked_{};
+  std::optional<Request> lesson_;
 };
 
 }  // namespace kvod::recording

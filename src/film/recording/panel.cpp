@@ -2,139 +2,150 @@
 
 #include <fmt/core.h>
 
-#include "base/os/entropy.h"
-#include "film/recording/proposal.h"
-
 namespace kvod::recording {
 namespace {
 
-constexpr Duration kPatience = std::chrono::seconds(2);
 // Two blocks' worth. A server that falls further behind fetches what it has missed from its peers.
 constexpr std::size_t kMostWaiting = 8;
 
 }  // namespace
 
-Panel::Panel(TitleId title, const Voters& voters, const auth::Keys& keys, std::uint64_t term)
-    : title_(title), term_(term), random_(os::fresh_seed()), voters_(voters.size()) {
-  for (const auto& voter : voters) {
-    threads_.emplace_back(
-        [this, voter, keys, number = threads_.size()](const std::stop_token& stop) {
-          std::optional<RemoteLog> log;
-          if (voter.second) log.emplace(voter.first, *voter.second, keys, kPatience);
-          serve(number, voter.first, log, stop);
-        });
+Panel::Panel(TitleId title, const Voters& voters, std::uint64_t term, std::uint64_t seed)
+    : title_(title), term_(term), random_(seed) {
+  for (const auto& [id, address] : voters) {
+    Voter& voter = voters_.emplace_back(Voter{id, address});
+    if (!address)
+      voter.absence = fmt::format("server:{} is not among the running servers", raw(id));
   }
 }
 
-Panel::~Panel() {
-  for (std::jthread& thread : threads_) thread.request_stop();
-}
-
-Roll Panel::call_roll(BlockIndex block, const std::string& note) {
+void Panel::call_roll(Time now, BlockIndex block, const std::string& note) {
   Request request;
   request.set_kind(Request::ROLL_CALL);
   request.set_block(block);
   if (!note.empty()) request.mutable_chunk()->set_note(note);
-  Roll roll(threads_.size());
-  ask(request, [&](std::size_t voter, const std::optional<Reply>& reply) {
-    roll[voter] = reply;
-    return false;
-  });
-  return roll;
+  tally_ = Roll(voters_.size());
+  ask_all(now, std::move(request));
 }
 
-void Panel::seat(const Roll& roll, BlockIndex stuck_at, LostVotes lost_votes) {
-  const auto abstains = [](const auto& one) { return one && one->verdict() != Reply::GRANTED; };
-  if (std::ranges::none_of(roll, abstains)) return;
-  const Roll later = call_roll(stuck_at);
-  for (std::size_t voter = 0; voter < roll.size(); ++voter) {
-    const std::optional<Request> request = seat_for(voter, roll, later, stuck_at, lost_votes);
-    if (request) ask(*request, [](std::size_t, const auto&) { return true; }, voter);
-  }
+void Panel::seat(Time now, const std::map<std::size_t, Request>& requests) {
+  std::map<std::size_t, RequestRef> each;
+  for (const auto& [voter, request] : requests) each[voter] = in_this_term(request);
+  tally_ = std::monostate();
+  ask(now, each);
 }
 
-Sighting Panel::look(BlockIndex block, const std::optional<Bid>& bid) {
+void Panel::look(Time now, BlockIndex block, const std::optional<Bid>& bid) {
   Request request;
   if (bid) *request.mutable_bid() = *bid;
   request.set_block(block);
-  Look look(threads_.size());
-  // A dead voter fails sooner than the others answer, so it must not count toward the majority.
-  ask(request,
-      [&](std::size_t /*voter*/, const auto& reply) { return reply && look.hear(*reply); });
-  return look.sighting();
+  tally_ = Look(voters_.size());
+  ask_all(now, std::move(request));
 }
 
-std::optional<Cursor> Panel::propose(BlockIndex block, const Chunk& chunk, OldLogs old_logs) {
+void Panel::propose(Time now, BlockIndex block, const Chunk& chunk, OldLogs old_logs) {
   const std::uint64_t ballot = Proposal::ballot_after(beaten_.first == block ? beaten_.second : 0,
                                                       static_cast<std::uint32_t>(random_.next()));
-  Proposal proposal(block, threads_.size(), ballot, chunk, old_logs);
-  for (bool moves = true; moves && proposal.state() == Proposal::State::kOpen;) {
-    moves = ask(proposal.request(),
-                [&, asked = proposal.request().kind()](std::size_t voter, const auto& reply) {
-                  return proposal.hear(voter, asked, reply.value_or(Reply()));
-                });
-  }
-  beaten_ = {block, proposal.highest_ballot()};
+  beaten_ = {block, ballot};
+  ask_all(now, tally_.emplace<Proposal>(block, voters_.size(), ballot, chunk, old_logs).request());
+}
+
+void Panel::mend(Time now, BlockIndex block, const Chunk& chunk) {
+  tally_ = Grants();
+  ask_all(now, mend_for(block, chunk));
+}
+
+std::optional<Cursor> Panel::chosen() const {
+  const auto& proposal = std::get<Proposal>(tally_);
   if (proposal.state() != Proposal::State::kChosen) return std::nullopt;
   return proposal.chunk().cursor();
 }
 
-bool Panel::mend(BlockIndex block, const Chunk& chunk) {
-  std::size_t holders = 0;
-  return ask(mend_for(block, chunk), [&](std::size_t /*voter*/, const auto& reply) {
-    return reply && reply->verdict() == Reply::GRANTED && ++holders == majority_of(threads_.size());
-  });
+bool Panel::has_mended() const {
+  return std::get<Grants>(tally_).count >= majority_of(voters_.size());
 }
 
-// False if all have answered, or time is up, and that was not enough.
-bool Panel::ask(Request request, const Listener& hear, std::optional<std::size_t> only) {
+Panel::RequestRef Panel::in_this_term(Request request) const {
   request.set_term(term_);
-  const Time give_up = std::chrono::steady_clock::now() + kPatience;
-  std::unique_lock lock(mutex_);
-  current_ = std::make_shared<const Request>(std::move(request));
-  replies_.clear();
-  for (Voter& voter : only ? std::span(voters_).subspan(*only, 1) : std::span(voters_)) {
+  return std::make_shared<const Request>(std::move(request));
+}
+
+void Panel::ask_all(Time now, Request request) {
+  const RequestRef shared = in_this_term(std::move(request));
+  std::map<std::size_t, RequestRef> each;
+  for (std::size_t voter = 0; voter < voters_.size(); ++voter) each[voter] = shared;
+  ask(now, each);
+}
+
+void Panel::ask(Time now, const std::map<std::size_t, RequestRef>& requests) {
+  close();
+  for (const auto& [place, request] : requests) {
+    Voter& voter = voters_.at(place);
+    if (!voter.address) continue;
     std::erase_if(voter.waiting,
                   [](const RequestRef& old) { return old->kind() == Request::LOOK; });
-    voter.waiting.push_back(current_);
+    voter.waiting.push_back(request);
     if (voter.waiting.size() > kMostWaiting) voter.waiting.pop_front();
+    voter.awaited = request;
+    gives_up_at_ = now + kVotersPatience;
   }
-  changed_.notify_all();
-  for (std::size_t heard = 0; heard < voters_.size(); ++heard) {
-    if (!changed_.wait_until(lock, give_up, [this] { return !replies_.empty(); })) return false;
-    const auto [voter, reply] = std::move(replies_.front());
-    replies_.pop_front();
-    if (hear(voter, reply)) return true;
-  }
-  return false;
 }
 
-void Panel::serve(std::size_t voter, ServerId id, std::optional<RemoteLog>& log,
-                  const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  Voter& own = voters_[voter];
-  while (changed_.wait(lock, stop, [&] { return !own.waiting.empty(); }) &&
-         !stop.stop_requested()) {
-    const RequestRef request = std::move(own.waiting.front());
-    own.waiting.pop_front();
-    lock.unlock();
-    std::optional<Reply> reply = log ? log->ask(title_, *request) : std::nullopt;
-    lock.lock();
-    // A server whose disk is full still answers a look.
-    if (!reply || request->kind() != Request::LOOK || reply->verdict() == Reply::CHOSEN) {
-      own.absence =
-          reply ? ""
-                : fmt::format("server:{} {}", raw(id),
-                              log ? log->why_unanswered() : "is not among the running servers");
-    }
-    if (request != current_) continue;
-    replies_.emplace_back(voter, std::move(reply));
-    changed_.notify_all();
+// What is waiting is still sent, so that a slow voter has each chunk too.
+void Panel::close() {
+  for (Voter& voter : voters_) voter.awaited = nullptr;
+  gives_up_at_ = kNever;
+}
+
+void Panel::hear(Time now, const Answer& answer) {
+  const auto voter = std::ranges::find_if(voters_, [&](const Voter& one) {
+    return one.under_way && one.under_way->number == answer.number;
+  });
+  if (voter == voters_.end()) return;
+  const RequestRef request = std::exchange(voter->under_way, std::nullopt)->request;
+  if (!answer.reply) {
+    voter->absence = fmt::format("server:{} {}", raw(voter->id), answer.why_unanswered);
+  } else if (request->kind() != Request::LOOK || answer.reply->verdict() == Reply::CHOSEN) {
+    voter->absence.clear();  // a server whose disk is full still answers a look
   }
+  if (request != voter->awaited) return;
+  voter->awaited = nullptr;
+  count(now, voter - voters_.begin(), answer.reply);
+  if (std::ranges::none_of(voters_, [](const Voter& one) { return one.awaited != nullptr; }))
+    close();
+}
+
+// A dead voter fails sooner than the others answer, so it must not count toward a majority.
+void Panel::count(Time now, std::size_t voter, const std::optional<Reply>& reply) {
+  if (!reply) return;
+  if (auto* roll = std::get_if<Roll>(&tally_)) {
+    roll->at(voter) = reply;
+  } else if (auto* look = std::get_if<Look>(&tally_)) {
+    if (look->hear(*reply)) close();
+  } else if (auto* grants = std::get_if<Grants>(&tally_)) {
+    grants->count += reply->verdict() == Reply::GRANTED ? 1 : 0;
+    if (has_mended()) close();
+  } else if (auto* proposal = std::get_if<Proposal>(&tally_)) {
+    if (!proposal->hear(voter, proposal->request().kind(), *reply)) return;
+    beaten_.second = proposal->highest_ballot();
+    close();
+    if (proposal->state() == Proposal::State::kOpen) ask_all(now, proposal->request());
+  }
+}
+
+std::vector<Call> Panel::advance(Time now) {
+  if (now >= gives_up_at_) close();
+  std::vector<Call> calls;
+  for (Voter& voter : voters_) {
+    if (voter.under_way || voter.waiting.empty()) continue;
+    voter.under_way = {random_.next(), voter.id, *voter.address, title_, voter.waiting.front()};
+    voter.waiting.pop_front();
+    calls.push_back(*voter.under_way);
+  }
+  return calls;
 }
 
 std::vector<std::string> Panel::absentees() const {
-  const std::scoped_lock lock(mutex_);
   std::vector<std::string> sentences;
   for (const Voter& voter : voters_) {
     if (!voter.absence.empty()) sentences.push_back(voter.absence);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "film/recording/learner.h"
+#include "film/recording/log_keeper.h"
 #include "film/replication/placement_watch.h"
 #include "film/replication/replicator.h"
 #include "film/replication/stocktaker.h"
@@ -44,7 +44,7 @@ class FilmLibrary {
   std::size_t awaited_ = 0;  // the titles on view that it lacks since its disk changed
   Time review_awaited_at_;
   replication::Replicator replicator_;
-  recording::Learner learner_;
+  recording::LogKeeper learner_;
   replication::Stocktaker stocktaker_;
   store::Enrolment enrolment_;
   store::DiskRegister disks_;

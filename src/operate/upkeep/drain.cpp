@@ -11,6 +11,7 @@
 #include "film/capture/orders.h"
 #include "film/capture/steward.h"
 #include "film/recording/proposal.h"
+#include "film/recording/switchboard.h"
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/site_loss.h"
@@ -210,10 +211,16 @@ void require_other_voters(const cluster::Cluster& cluster, const Node& server) {
     }
     capture::ServerAddresses others = store::Catalog(store).read_servers().servers;
     others.erase(ServerId{server.name.id});
-    capture::CurrentPanel current;
-    recording::Panel& panel = current.of(order, others, cluster::load_keys(cluster));
+    capture::CurrentPanel current(order.id());
+    recording::Panel& panel = current.of(order, others);
+    recording::Switchboard switchboard(cluster::load_keys(cluster));
+    const auto call_roll = [&](BlockIndex block) {
+      panel.call_roll(std::chrono::steady_clock::now(), block);
+      switchboard.see_through(panel);
+      return panel.roll();
+    };
     const auto can_go_on = [&] {
-      const recording::Roll roll = panel.call_roll(recording::chosen_until(panel.call_roll(0)));
+      const recording::Roll roll = call_roll(recording::chosen_until(call_roll(0)));
       return recording::count_able(roll) >= recording::majority_of(roll.size());
     };
     if (comes_true(can_go_on, kCatchUpIn)) continue;
