@@ -16,7 +16,7 @@ set(thread_end_to_end "^(demo|threads|up)$")
 # Both leave out the store's fault tests, which spend their time in etcd, and over half the swarm.
 string(JOIN ":" sanitized_filter -UnderLoad.* Member.* Disks/* Spread/* OneBadMember.* SwarmDraws.* Hard/*
        MixedRates.AControl* MixedRates.ANewcomer* Seed/OverloadSwarm.*/?? Overload.ExpectedToFail*
-       RecordingModel/* RecordingModel.FailuresAtOnce*)
+       RecordingModel/*)
 foreach(index 0 1 3 4 5)  # the slowest
   string(APPEND sanitized_filter :*/OverloadSwarm.*/${index})
 endforeach()

@@ -33,5 +33,4 @@ Each of these could be cured, and none was tried.
 | Case | Faults that it takes | A cure |
 |---|---|---|
 | Each recorder has another part of one block, and one of them is away. As many pictures as the smaller part has are lost: `Trail.ExpectedToFail*` | A dropout on each path, within half a second | Decode both chunks, and encode a third |
-| A recorder is back with an empty folder, since its disk is not mounted, and says that it has nothing | What made the gap, which is two faults if it is a backlog, and then a reboot without the disk | Note in the order that it has a spool, and treat one that lacks it as away |
 | A backlog of over 512 MB of pictures is cut in memory, though the spool may have up to twice that | Two servers away for 11 minutes at 6 Mbit/s | Let the cutter read the spool as it goes |

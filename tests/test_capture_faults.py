@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import shutil
 import signal
 import struct
 import subprocess
@@ -263,7 +264,7 @@ def test_a_dropout_on_the_shorter_of_two_paths_costs_no_picture(cluster, tmp_pat
     assert pictures_of_the_film(cluster, count=seconds * FPS) == list(range(seconds * FPS))
 
 
-@pytest.mark.parametrize("disk", ["back", "gone"])
+@pytest.mark.parametrize("disk", ["back", "gone", "mounted late"])
 def test_a_title_with_a_gap_waits_for_each_recorders_disk_and_says_what_it_lacks(
         cluster, tmp_path, disk):
     seconds = 12
@@ -283,14 +284,22 @@ def test_a_title_with_a_gap_waits_for_each_recorders_disk_and_says_what_it_lacks
     wait_until(lambda: listed(cluster)["missing_s"] == orders(cluster)[TITLE]["missing_s"] > 1)
     assert orders(cluster)[TITLE]["state"] == "finishing"
 
-    if disk == "back":
+    if disk == "mounted late":
+        [spool] = cluster.folder.glob("recorder-1/*.feed")
+        unmounted = spool.rename(cluster.folder / "unmounted")
+        cluster.switch_on_and_wait("recorder:1")
+        wait_until(lambda: "the disk of recorder:1" in json.dumps(cluster.status("recorder:1")))
+        cluster.switch_off("recorder:1")
+        shutil.rmtree(spool, ignore_errors=True)
+        unmounted.rename(spool)
+    if disk != "gone":
         cluster.switch_on("recorder:1")
     else:
         cluster.kvod("capture", "disks-gone", TITLE)
     found = pictures_of_the_film(cluster, count=None)
     missing_s = listed(cluster)["missing_s"]
     assert orders(cluster)[TITLE]["missing_s"] == missing_s
-    if disk == "back":
+    if disk != "gone":
         assert found[:seconds * FPS] == list(range(seconds * FPS))
         assert round(missing_s * FPS) in range(len(found) - (seconds + 1) * FPS,
                                                len(found) - seconds * FPS + 1)

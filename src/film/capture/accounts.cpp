@@ -35,6 +35,12 @@ std::set<std::uint32_t> holders_of(const Order& order) {
   return holders;
 }
 
+bool lacks_its_spool(const Order& order, std::uint32_t recorder, std::uint64_t spool) {
+  const Order::Holder noted = entry_of(order, recorder);
+  return noted.spool() != 0 && noted.spool() != spool &&
+         order.disks_gone_ms() <= noted.spool_since_ms();
+}
+
 bool note_account(Order& order, std::uint32_t recorder, const Account& account) {
   const Order::Holder noted = entry_of(order, recorder);
   Order news;
@@ -51,8 +57,17 @@ bool note_account(Order& order, std::uint32_t recorder, const Account& account) 
     }
   }
   own.set_cleared_ms(account.cleared_ms);
-  if (own.none_before_ms() <= noted.none_before_ms() && own.cleared_ms() <= noted.cleared_ms() &&
-      own.accounted_until() <= noted.accounted_until() && news.gaps_until() <= order.gaps_until()) {
+  if (account.spool != 0 && account.spool != noted.spool()) {
+    own.set_spool(account.spool);
+    own.set_spool_since_ms(order.disks_gone_ms());
+  }
+  if (lacks_its_spool(order, recorder, account.spool)) {
+    own.Clear();
+    own.set_recorder(recorder);
+  }
+  if (own.spool() == 0 && own.none_before_ms() <= noted.none_before_ms() &&
+      own.cleared_ms() <= noted.cleared_ms() && own.accounted_until() <= noted.accounted_until() &&
+      news.gaps_until() <= order.gaps_until()) {
     return false;
   }
   merge(news, order);

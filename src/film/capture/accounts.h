@@ -20,7 +20,12 @@ struct Account {
   BlockIndex gaps_until = 0;  // as in the cursor of the last of those, like the next
   FrameIndex missing_so_far = 0;
   std::int64_t cleared_ms = 0;  // as in Order::Holder
+  std::uint64_t spool = 0;      // its label, if it has one
 };
+
+// Whether `recorder` has had another spool than this one, as when its disk is not mounted. It then
+// accounts for nothing, until that spool is back or the operator has given it up.
+bool lacks_its_spool(const Order& order, std::uint32_t recorder, std::uint64_t spool);
 
 // Returns whether the order has changed. While a recording has no new gap, it does not.
 bool note_account(Order& order, std::uint32_t recorder, const Account& account);

@@ -192,5 +192,34 @@ TEST(Duty, AFeedIsLetGoSoonAfterAnEndThatIsSureAndLaterAfterOneThatMayHaveMoved)
   EXPECT_FALSE(needs_its_feed(order, after(kNow, 90)));
 }
 
+TEST(Duty, ARecorderThatIsBackWithoutItsSpoolIsAwaitedUntilThatIsBackOrGivenUp) {
+  Order order = order_of_a_minute();
+  Format& format = *order.mutable_format();
+  format.set_frames_per_block(12);
+  format.set_rate_num(25);
+  format.set_rate_den(1);
+  format.set_live_since_ms(order.from_ms());
+  EXPECT_TRUE(note_account(order, 1, {.spool = 7}));
+  EXPECT_FALSE(note_account(order, 1, {.spool = 7}));
+  const auto past_the_gap = [](std::uint64_t spool) {
+    return Account{.passed = 40, .gaps_until = 20, .spool = spool};
+  };
+  note_account(order, 0, past_the_gap(5));
+  for (const std::uint64_t other : {0, 9}) {
+    EXPECT_FALSE(note_account(order, 1, past_the_gap(other)));
+    EXPECT_THAT(awaited_holders(order, {}), ElementsAre(1));
+  }
+
+  Order mounted = order;
+  note_account(mounted, 1, past_the_gap(7));
+  EXPECT_THAT(awaited_holders(mounted, {}), IsEmpty());
+  const Order backup = order;
+  order.set_disks_gone_ms(order.until_ms());
+  note_account(order, 1, past_the_gap(9));
+  merge(backup, order);
+  EXPECT_THAT(awaited_holders(order, {}), IsEmpty());
+  EXPECT_TRUE(lacks_its_spool(order, 1, 7));
+}
+
 }  // namespace
 }  // namespace kvod::capture

@@ -3,6 +3,8 @@
 // ones. The model is their network, clock, disks and store, and follows the order as a Recorder
 // does.
 
+#include <fmt/format.h>
+
 #include "film/capture/duty.h"
 #include "film/capture/splicer.h"
 #include "film/capture/take.h"
@@ -30,6 +32,7 @@ constexpr std::size_t kVoters = 3;
 enum class Faults : std::uint8_t {
   kOneAtATime,
   kOutagesOfTheServers,  // each while one recorder loses much of its feed
+  kTanglesOfTheNetwork,  // one at a time, so that most leave some majority
   kAtOnceButNoDiskIsLost,
   kAtOnce,
 };
@@ -46,6 +49,7 @@ enum class Broken : std::uint8_t {
   kAGapIsMended,
   kEachHolderIsAwaited,
   kABacklogIsSpooled,
+  kASpoolHasALabel,
   kAServerFetchesWhatItMissed,
 };
 
@@ -94,6 +98,7 @@ class Model {
       task_.sources.push_back(ServerId{number});
     }
     for (Recorder& recorder : recorders_) recorder.id = next_id_++;
+    if (faults == Faults::kOutagesOfTheServers && random_.chance(0.5)) recorders_[1].path = 4;
   }
 
   // The first promise that was broken, if any.
@@ -107,7 +112,6 @@ class Model {
     settle();
     require(are_at_once() || is_whole(), "the recording never ends");
     if (!finished_) {
-      require(faults_ != Faults::kAtOnceButNoDiskIsLost, "the recording never ends by itself");
       std::erase_if(shown_, [&](const auto& each) { return copies_of(each.first) == 0; });
       store_.set_disks_gone_ms(ms_of(moment().date));
       settle();
@@ -130,6 +134,7 @@ class Model {
     recording::Bids bids;
     recording::Learner::Shunned shunned;
     std::optional<recording::Learner> learner;
+    bool is_learning = false;
     std::optional<Bytes> unmounted;
     // How many faults have this effect at present.
     int down = 0;
@@ -151,8 +156,11 @@ class Model {
   };
   struct Recorder {
     std::uint32_t id = 0;
+    Seconds path = 0;        // from the sender
+    std::size_t passed = 0;  // of the pictures, heard or not
     Memory memory;
     std::deque<FeedPacket> spool;
+    std::optional<std::deque<FeedPacket>> unmounted;
     int dead = 0;
     int paused = 0;
     int deaf = 0;
@@ -168,9 +176,16 @@ class Model {
   BlockIndex aired() const {
     return std::clamp(static_cast<BlockIndex>(now_ / kBlock), 0, kBlocks);
   }
-  bool are_at_once() const { return faults_ >= Faults::kAtOnceButNoDiskIsLost; }
+  bool are_at_once() const { return faults_ >= Faults::kTanglesOfTheNetwork; }
   void require(bool holds, const std::string& otherwise) {
-    if (!holds && breach_.empty()) breach_ = otherwise;
+    if (holds || !breach_.empty()) return;
+    breach_ = otherwise;
+    for (const Recorder& recorder : recorders_) {
+      if (!recorder.memory.take) continue;
+      const TakeReport& report = recorder.memory.take->report();
+      breach_ += fmt::format("; recorder:{} is at block {} [{}]", recorder.id,
+                             report.counted.blocks, fmt::join(report.unable_voters, "; "));
+    }
   }
   std::ptrdiff_t copies_of(BlockIndex block) const {
     return std::ranges::count_if(servers_, [&](const Server& one) { return one.log->has(block); });
@@ -178,6 +193,15 @@ class Model {
   bool is_whole() const { return copies_of(kBlocks - 1) > 1; }
 
   void check_the_film() {
+    const auto has_all = [&](std::uint32_t voter) {
+      return servers_[voter].log->chosen().size() == kBlocks;
+    };
+    const auto have_all = [&] {
+      return are_at_once() || std::ranges::all_of(store_.voters(), has_all);
+    };
+    // The slowest learner fetches five blocks a second.
+    for (const Seconds end = now_ + kLength; now_ < end && !have_all();) take_step();
+    require(have_all(), "a voter lacks a block");
     for (BlockIndex block = 0; block < kBlocks; ++block) {
       const Cursor& taken = finished_->at(block);
       const auto last =
@@ -225,10 +249,12 @@ class Model {
       on_the_wire_.extract(on_the_wire_.begin()).mapped()();
     }
     const std::vector<FeedPacket>& pictures = the_programme().pictures;
-    for (; sent_ < pictures.size() && pictures[sent_].arrival <= moment().date; ++sent_) {
-      for (Recorder& recorder : recorders_) {
+    for (Recorder& recorder : recorders_) {
+      const Date sent = after(moment().date, -recorder.path);
+      for (; recorder.passed < pictures.size() && pictures[recorder.passed].arrival <= sent;
+           ++recorder.passed) {
         if (recorder.memory.listening_since && recorder.deaf == 0) {
-          recorder.memory.socket.push_back(sent_);
+          recorder.memory.socket.push_back(recorder.passed);
         }
       }
     }
@@ -253,8 +279,9 @@ class Model {
   void kill(Recorder& recorder, Seconds length) {
     recorder.memory = {};
     if (broken_ == Broken::kABacklogIsSpooled) recorder.spool.clear();
-    if (!recorder.spool.empty())
+    if (!recorder.spool.empty()) {
       recorder.spool.push_back({.arrival = recorder.spool.back().arrival});
+    }
     hold(recorder.dead, length);
   }
   void swap_disk(Server& server, Bytes bytes, Seconds length) {
@@ -277,11 +304,26 @@ class Model {
     });
   }
 
+  // It is restarted once its disk is mounted, which hides what it has spooled meanwhile.
+  void mount_late(Recorder& recorder, Seconds length) {
+    if (recorder.unmounted) return;
+    kill(recorder, kStep);
+    recorder.unmounted = std::exchange(recorder.spool, {});
+    to_come_.emplace(now_ + length, [this, &recorder] {
+      kill(recorder, kStep);
+      recorder.spool = std::exchange(recorder.unmounted, std::nullopt).value();
+    });
+  }
+
   void begin_a_fault() {
     const std::uint32_t number = random_.below(kServers);
     Server& server = servers_[number];
     Recorder& recorder = recorders_[random_.below(kRecorders)];
     const Seconds length = random_.between(0.1, random_.chance(0.3) ? 20 : 4);
+    if (faults_ == Faults::kTanglesOfTheNetwork) {
+      if (to_come_.empty()) tangle_the_network(length + 20);
+      return;
+    }
     if (faults_ == Faults::kOutagesOfTheServers) {
       for (Server& each : servers_) kill(each, length);
       for (int dropout = 0; dropout < 4; ++dropout) {
@@ -297,13 +339,15 @@ class Model {
                                               [&] { hold(recorder.deaf, length); },
                                               [&] { hold(recorder.cut_from[number], 2 * length); },
                                               [&] { hold(recorder.cut_from_store, 2 * length); },
-                                              [&] { store_ = the_programme().order; }};
+                                              [&] { store_ = the_programme().order; },
+                                              [&] { mount_late(recorder, 2 * length); }};
     if (faults_ != Faults::kAtOnceButNoDiskIsLost) {
       faults.emplace_back([&] { swap_disk(server, {}, length); });
       faults.emplace_back([&] {
         kill(recorder, length);
         recorder.id = next_id_++;
         recorder.spool.clear();
+        if (recorder.unmounted) recorder.unmounted->clear();
       });
     }
     if (faults_ == Faults::kOneAtATime) {
@@ -316,6 +360,7 @@ class Model {
     } else {
       faults.emplace_back([&] { cut_the_power(length); });
       faults.emplace_back([&] { split_the_network(length + 4); });
+      faults.emplace_back([&] { tangle_the_network(length + 20); });
     }
     // With every kind at once, most runs would soon be waiting for the operator, and try nothing.
     const std::size_t kind = random_.below(faults.size());
@@ -342,6 +387,24 @@ class Model {
     }
   }
 
+  // Each recorder loses one server throughout, and others by turns. Disks are late meanwhile.
+  void tangle_the_network(Seconds length) {
+    const Seconds apart = std::min(length, random_.between(0, 2 * length));
+    for (Server& server : servers_) hold(server.cut_from_peers, apart);
+    for (Recorder& recorder : recorders_) {
+      if (random_.chance(0.5)) hold(recorder.cut_from_store, length);
+      hold(recorder.cut_from[random_.below(kVoters)], length);
+      for (Seconds at = random_.between(0, 20); at < length; at += random_.between(2, 8)) {
+        to_come_.emplace(now_ + at, [this, &recorder] {
+          hold(recorder.cut_from[random_.below(kServers)], random_.between(1, 8));
+        });
+      }
+    }
+    to_come_.emplace(now_ + random_.between(0, length), [this] {
+      mount_late(servers_[random_.below(kVoters)], random_.between(1, 20));
+    });
+  }
+
   static Request lesson(BlockIndex block, const Chunk& chunk) {
     Request request = request_for(Request::TEACH, block);
     *request.mutable_chunk() = chunk;
@@ -357,8 +420,9 @@ class Model {
     }
     if (broken_ == Broken::kAnOldTermIsRefused) request.set_term(0);
     if (broken_ == Broken::kAFlawedBlockDefers) request.clear_bid();
-    if (broken_ == Broken::kAGapIsMended && request.kind() == Request::MEND)
+    if (broken_ == Broken::kAGapIsMended && request.kind() == Request::MEND) {
       request.set_block(kBlocks);
+    }
     const bool was_chosen = server.log->has(request.block());
     Reply reply = server.log->answer(request);
     if (request.has_bid()) server.bids.answer(request, moment().time, reply);
@@ -397,13 +461,20 @@ class Model {
 
   void learn(Server& server) {
     const auto [time, date] = moment();
-    if (server.down > 0 || time < server.learner->deadline()) return;
-    if (broken_ == Broken::kAServerFetchesWhatItMissed) return;
+    if (server.down > 0 || broken_ == Broken::kAServerFetchesWhatItMissed) return;
+    if (server.is_learning ? !random_.chance(learners_pace_) : time < server.learner->deadline()) {
+      return;
+    }
+    // A fetch that finds nothing is quick.
     while (const auto question = server.learner->advance(time, date, task_, *server.log)) {
-      const bool is_cut = server.cut_from_peers > 0 && question->server != server.id;
+      const bool is_own = question->server == server.id;
+      const bool is_cut = server.cut_from_peers > 0 && !is_own;
       server.learner->hear(
           time, is_cut ? std::nullopt : ask(servers_[raw(question->server)], question->request));
+      server.is_learning = is_own;
+      if (is_own) return;
     }
+    server.is_learning = false;
   }
 
   // As a Listener does. What has waited in the socket is dated when it is read.
@@ -420,7 +491,7 @@ class Model {
       const bool follows = memory.last_read == number - 1;
       if (memory.last_read && !follows) picture.loss = Loss::kBefore;
       memory.read_in_a_row = follows ? memory.read_in_a_row + 1 : 1;
-      if (number % kGroup == kGroup - 1 && memory.read_in_a_row >= kGroup) {
+      if (number % kGroup == kGroup - 1 && memory.read_in_a_row >= kGroup && !recorder.unmounted) {
         heard_.insert(static_cast<BlockIndex>(number / kGroup));
       }
       memory.last_read = number;
@@ -428,7 +499,8 @@ class Model {
       keep(std::move(picture));
     }
     if (!memory.is_silent &&
-        moment().date > pictures[*memory.last_read].arrival + FeedReader::kSilence) {
+        moment().date >
+            after(pictures[*memory.last_read].arrival, recorder.path) + FeedReader::kSilence) {
       memory.is_silent = true;
       keep({});
     }
@@ -489,10 +561,13 @@ class Model {
     for (const Recorder& other : recorders_) {
       if (other.dead == 0 && other.cut_from_store == 0) absent.erase(other.id);
     }
-    const TakeReport::Figures figures =
+    TakeReport::Figures figures =
         memory.take
             ? memory.take->report().figures_at(now.date)
             : TakeReport::Figures{.may_hold_more = !memory.order && !recorder.spool.empty()};
+    if (memory.take && broken_ != Broken::kASpoolHasALabel && !recorder.unmounted) {
+      figures.account.spool = 1;
+    }
     note_account(store_, recorder.id, figures.account);
     if (!absent.empty() && broken_ != Broken::kAnAbsentRecorderIsReplaced) {
       deal_again(store_, recorder.id, [](const FeedUrl&) { return true; }, absent, now.date);
@@ -555,8 +630,8 @@ class Model {
   std::array<Server, kServers> servers_;
   std::array<Recorder, kRecorders> recorders_;
   std::uint32_t next_id_ = 0;
-  std::size_t sent_ = 0;
-  std::set<BlockIndex> heard_;  // whole, by some recorder
+  double learners_pace_ = random_.between(0.1, 1);  // chunks in a step
+  std::set<BlockIndex> heard_;                      // whole, by some recorder
   std::map<BlockIndex, Shown> shown_;
   std::optional<std::vector<Cursor>> finished_;
   std::string breach_;
@@ -574,6 +649,13 @@ std::string first_breach(Faults faults, Broken broken, int first_share, int shar
   return "";
 }
 
+// Short enough for the sanitizers.
+TEST(RecordingModel, OneRunOfEachKindKeepsItsPromises) {
+  for (const Faults faults : {Faults::kOneAtATime, Faults::kOutagesOfTheServers, Faults::kAtOnce}) {
+    EXPECT_EQ(Model(1, faults, Broken::kNothing).run(), "");
+  }
+}
+
 class InTurn : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(RecordingModel, InTurn, testing::Range(0, 2));
 
@@ -587,6 +669,10 @@ TEST_P(InTurn, RecordersThatCatchUpLoseNoPictureThatEitherHeard) {
 
 TEST_P(InTurn, FailuresAtOnceLoseNoBlockThatWasHeardWhileTheDisksLast) {
   EXPECT_EQ(first_breach(Faults::kAtOnceButNoDiskIsLost, Broken::kNothing, GetParam()), "");
+}
+
+TEST_P(InTurn, TanglesOfTheNetworkChangeNoBlockAndLoseNoneThatWasHeard) {
+  EXPECT_EQ(first_breach(Faults::kTanglesOfTheNetwork, Broken::kNothing, GetParam()), "");
 }
 
 class AtOnce : public testing::TestWithParam<int> {};
@@ -604,21 +690,22 @@ struct Sabotage {
 class EachRule : public testing::TestWithParam<int> {};
 constexpr std::array kSabotages{
     Sabotage{Broken::kANewLogHasNoSeat, Faults::kAtOnce, "has changed"},
-    Sabotage{Broken::kASeatTakesBothWitnesses, Faults::kAtOnce, "has changed"},
+    Sabotage{Broken::kASeatTakesBothWitnesses, Faults::kTanglesOfTheNetwork, "has changed"},
     Sabotage{Broken::kLateDisksAreAwaited, Faults::kAtOnce, "has changed"},
-    Sabotage{Broken::kAnOldTermIsRefused, Faults::kAtOnce, "has changed"},
-    Sabotage{Broken::kAnOrderNeverGoesBack, Faults::kOneAtATime, "never ends"},
+    Sabotage{Broken::kAnOldTermIsRefused, Faults::kTanglesOfTheNetwork, "has changed"},
+    Sabotage{Broken::kAnOrderNeverGoesBack, Faults::kAtOnce, "never ends"},
     Sabotage{Broken::kAFlawedBlockDefers, Faults::kOutagesOfTheServers, "has a gap"},
-    Sabotage{Broken::kAnAbsentRecorderIsReplaced, Faults::kOneAtATime, "never ends"},
+    Sabotage{Broken::kAnAbsentRecorderIsReplaced, Faults::kOneAtATime, "never ends|is lost"},
     Sabotage{Broken::kAGapIsMended, Faults::kAtOnceButNoDiskIsLost, "is lost"},
     Sabotage{Broken::kEachHolderIsAwaited, Faults::kAtOnceButNoDiskIsLost, "is lost"},
     Sabotage{Broken::kABacklogIsSpooled, Faults::kAtOnceButNoDiskIsLost, "is lost"},
-    Sabotage{Broken::kAServerFetchesWhatItMissed, Faults::kAtOnceButNoDiskIsLost, "never ends"}};
+    Sabotage{Broken::kASpoolHasALabel, Faults::kAtOnceButNoDiskIsLost, "is lost"},
+    Sabotage{Broken::kAServerFetchesWhatItMissed, Faults::kOneAtATime, "lacks a block"}};
 
 TEST_P(EachRule, DoesHarmWhenItIsBroken) {
   const Sabotage& sabotage = kSabotages.at(GetParam());
   EXPECT_THAT(first_breach(sabotage.faults, sabotage.rule, 0, 10),
-              testing::HasSubstr(sabotage.harm));
+              testing::ContainsRegex(sabotage.harm));
 }
 INSTANTIATE_TEST_SUITE_P(RecordingModel, EachRule, testing::Range(0, int{kSabotages.size()}));
 

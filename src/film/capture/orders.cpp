@@ -123,6 +123,11 @@ void merge(const Order& other, Order& order) {
     own.set_accounted_until(std::max(own.accounted_until(), theirs.accounted_until()));
     own.set_cleared_ms(std::max(own.cleared_ms(), theirs.cleared_ms()));
     own.set_replaced_ms(std::max(own.replaced_ms(), theirs.replaced_ms()));
+    if (theirs.spool() != 0 &&
+        (own.spool() == 0 || theirs.spool_since_ms() > own.spool_since_ms())) {
+      own.set_spool(theirs.spool());
+      own.set_spool_since_ms(theirs.spool_since_ms());
+    }
   }
   call_off(order, other.call_off());
   order.set_gaps_until(std::max(order.gaps_until(), other.gaps_until()));

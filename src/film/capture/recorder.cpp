@@ -420,7 +420,11 @@ Recorder::Status Recorder::status() const {
               absent_.contains(recorder) ? "is away" : "has no address for " + feed->url()));
     }
     for (const std::uint32_t recorder : awaited_holders(job.order, absent_)) {
-      if (!absent_.contains(recorder) || stage_of(job.order, site_.date()) != Stage::kFinishing) {
+      const bool is_unmounted =
+          recorder == site_.recorder && job.take &&
+          lacks_its_spool(job.order, recorder, job.take->figures().account.spool);
+      if ((!absent_.contains(recorder) && !is_unmounted) ||
+          stage_of(job.order, site_.date()) != Stage::kFinishing) {
         continue;
       }
       add("recording_unfinished",

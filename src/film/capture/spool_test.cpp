@@ -51,7 +51,10 @@ class ASpool : public testing::Test {
   }
 
   std::set<fs::path> pieces() const {
-    return {fs::directory_iterator(spool_of(folder.path(), 7)), fs::directory_iterator()};
+    std::set<fs::path> files{fs::directory_iterator(spool_of(folder.path(), 7)),
+                             fs::directory_iterator()};
+    std::erase_if(files, [](const fs::path& file) { return file.extension() == ".label"; });
+    return files;
   }
 
   const os::testing::TemporaryFolder folder;

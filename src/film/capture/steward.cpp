@@ -99,6 +99,11 @@ void Steward::take_attendance(Date now) {
     is_worth_telling |= now > after(since, kWorthTelling);
     if (!reply) {
       absent_.insert(voter);
+    } else if (reply->votes_from() > progress_.block) {
+      unable_voters_.push_back(fmt::format(
+          "server:{} has been without its log, and votes only on later blocks: if no majority "
+          "returns, see `kvod capture disks-gone`",
+          id));
     } else if (reply->has_votes_from()) {
       unable_voters_.push_back(fmt::format("server:{} is catching up", id));
     } else {

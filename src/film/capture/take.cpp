@@ -219,8 +219,9 @@ void Take::note_whether_it_holds_more(bool holds_more) {
   const auto own = std::ranges::find(order.holders(), report_.recorder, &Order::Holder::recorder);
   const bool is_done = !holds_more && !is_listening_ && !names(order, report_.recorder);
   report_.counted.may_hold_more = holds_more;
-  if (is_done && own != order.holders().end())
+  if (is_done && own != order.holders().end()) {
     report_.counted.account.cleared_ms = own->replaced_ms();
+  }
 }
 
 }  // namespace kvod::capture

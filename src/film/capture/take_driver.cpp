@@ -51,7 +51,9 @@ void TakeDriver::amend(const Order& order, const ServerAddresses& servers) {
 
 TakeReport::Figures TakeDriver::figures() const {
   const std::scoped_lock lock(mutex_);
-  return report_.figures_at(site_.date());
+  TakeReport::Figures figures = report_.figures_at(site_.date());
+  figures.account.spool = spool_->label();
+  return figures;
 }
 
 Troubles TakeDriver::troubles() const {
@@ -146,8 +148,9 @@ void TakeDriver::recall(const std::stop_token& stop) {
 
 // The new voters come by way of the store. The steward asks again for as long as it is needed.
 void TakeDriver::replace(Steward::Absentee absentee, const std::stop_token& stop) {
-  if (replacing_.valid() && replacing_.wait_for(Duration::zero()) != std::future_status::ready)
+  if (replacing_.valid() && replacing_.wait_for(Duration::zero()) != std::future_status::ready) {
     return;
+  }
   replacing_ = std::async(std::launch::async, [this, absentee = std::move(absentee), stop] {
     try {
       replace_voter(absentee.order, absentee.voter, site_, stop);

@@ -69,8 +69,9 @@ Troubles TakeReport::troubles_at(Date now, const Intake& intake) const {
         {"feed_missing", fmt::format("it has had no picture of \"{}\" for {:.0f} s{}", name,
                                      to_seconds(now - heard), losses)});
   } else if (order.has_format() && !figures.is_whole) {
-    if (std::optional<Trouble> trouble = trouble_of_hearing(*this, losses))
+    if (std::optional<Trouble> trouble = trouble_of_hearing(*this, losses)) {
       troubles.push_back(*trouble);
+    }
     if (hearing.unrecorded_sound) {
       troubles.push_back(
           {"sound_unrecorded", fmt::format("\"{}\" has no track for the sound on {} of its feed",

@@ -14,8 +14,8 @@ Panel::Panel(TitleId title, const Voters& voters, std::uint64_t term, std::uint6
     : title_(title), term_(term), random_(seed) {
   for (const auto& [id, address] : voters) {
     Voter& voter = voters_.emplace_back(Voter{id, address});
-    if (!address)
-      voter.absence = fmt::format("server:{} is not among the running servers", raw(id));
+    if (address) continue;
+    voter.absence = fmt::format("server:{} is not among the running servers", raw(id));
   }
 }
 
@@ -111,8 +111,8 @@ void Panel::hear(Time now, const Answer& answer) {
   if (request != voter->awaited) return;
   voter->awaited = nullptr;
   count(now, voter - voters_.begin(), answer.reply);
-  if (std::ranges::none_of(voters_, [](const Voter& one) { return one.awaited != nullptr; }))
-    close();
+  const auto is_awaited = [](const Voter& one) { return one.awaited != nullptr; };
+  if (std::ranges::none_of(voters_, is_awaited)) close();
 }
 
 // A dead voter fails sooner than the others answer, so it must not count toward a majority.

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/os/durable.h"
+#include "base/os/entropy.h"
 #include "film/capture/feed/sealing.h"
 #include "film/media/asset_folder.h"
 #include "film/media/file.h"
@@ -17,7 +18,8 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::string_view kExtension = ".feed";
-constexpr auto kBetweenPieces = 100ms;  // which is what a kill loses
+constexpr std::string_view kLabelExtension = ".label";  // of an empty file, named by the label
+constexpr auto kBetweenPieces = 100ms;                  // which is what a kill loses
 // The next block's first picture may need a key frame from so long before it.
 constexpr auto kLeadIn = 10s;
 // A recorder that keeps up erases its pieces before the system has written them out. One that is
@@ -51,6 +53,18 @@ std::map<std::int64_t, std::uint64_t> pieces_in(const fs::path& folder) {
   return pieces;
 }
 
+fs::path path_of_label(const fs::path& folder, std::uint64_t label) {
+  return folder / media::to_hex(TitleId{label}).append(kLabelExtension);
+}
+
+std::uint64_t label_in(const fs::path& folder) {
+  for (const fs::path& file : files_in(folder)) {
+    const std::optional<TitleId> label = media::title_from_hex(file.stem().string());
+    if (label && file.extension() == kLabelExtension) return raw(*label);
+  }
+  return 0;
+}
+
 // The machine's own clock may have been set since, so it is the last resort.
 Date arrival_of(const SpoolPiece::Datagram& datagram, const SpoolPiece& piece,
                 const Spool::Clocks& clocks) {
@@ -74,6 +88,7 @@ Spool::Spool(fs::path folder, const Key& key, Date from, std::uint64_t most_byte
       most_bytes_(most_bytes),
       inherited_(pieces_in(folder_)),
       on_disk_(inherited_),
+      label_(label_in(folder_)),
       stored_until_(from),
       thread_(std::bind_front(&Spool::keep, this)) {}
 
@@ -164,6 +179,7 @@ void Spool::keep(const std::stop_token& stop) {
     try {
       trim(stored_until);
       write(std::move(piece));
+      if (label_ == 0) write_label();
       if (date_of(last_written_) > stored_until + kWorthSyncing) sync();
     } catch (const std::runtime_error& error) {
       failure = error.what();
@@ -187,6 +203,14 @@ void Spool::write(SpoolPiece piece) {
   bytes_ += sealed.size();
   file.write(0, sealed);
   last_written_ = name;
+}
+
+void Spool::write_label() {
+  const std::uint64_t found = label_in(folder_);  // if the last try failed only to sync it
+  const std::uint64_t label = found != 0 ? found : os::fresh_seed() | 1;
+  const media::File file(path_of_label(folder_, label), media::File::Mode::kWrite);
+  os::sync_with_name(path_of_label(folder_, label));
+  label_ = label;
 }
 
 void Spool::trim(Date stored_until) {
@@ -222,6 +246,7 @@ void erase_spools(const fs::path& folder,
       continue;
     }
     for (const auto& [name, bytes] : pieces_in(spool)) remove(spool / std::to_string(name), error);
+    remove(path_of_label(spool, label_in(spool)), error);
     remove(spool, error);
   }
 }

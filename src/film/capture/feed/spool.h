@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -33,11 +34,14 @@ class Spool {
   // Reads what earlier runs left. A break in the feed ends each run, and stands for a lost piece.
   void recall(const std::function<void(FeedPacket)>& use, const Clocks& clocks) const;
 
-  // All three are for any thread, and never wait for the disk.
+  // All four are for any thread, and never wait for the disk.
   // A datagram is empty at a silence. It has a `steady` time if its date is by the machine's clock.
   void add(Date arrival, ByteView datagram, std::optional<Time> steady = {});
   void note_stored(Date until);
   std::string failure() const;  // empty if the last piece was written
+  // Tells this spool from one on another disk. It is 0 until it is on the disk, with the first
+  // piece.
+  std::uint64_t label() const { return label_; }
 
  private:
   using Name = std::int64_t;
@@ -46,6 +50,7 @@ class Spool {
   std::optional<SpoolPiece> read(Name piece) const;
   void keep(const std::stop_token& stop);
   void write(SpoolPiece piece);
+  void write_label();
   void trim(Date stored_until);
   void sync();
 
@@ -57,6 +62,7 @@ class Spool {
   std::uint64_t bytes_ = 0;
   Name last_written_ = 0;  // or 0 if the next piece does not follow it
   Name last_synced_ = 0;
+  std::atomic<std::uint64_t> label_;
   mutable std::mutex mutex_;  // guards the next four
   SpoolPiece unwritten_;
   std::size_t unwritten_bytes_ = 0;
