@@ -43,4 +43,4 @@ It said that it had nothing, and the title was finished with slates for its back
 
 ## Not done
 
-A recorder still reads every order twice a second, and a new order reads them all once, and looks up each one's title. The plan: a watch that only names the orders to read again, a full reading when the watch or the store changes, and a round that handles those near their time and a fixed share of the rest.
+A recorder still reads every order twice a second, and a new order reads them all once, though it no longer looks up each finished one's title. The plan: a watch that only names the orders to read again, a full reading when the watch or the store changes, and a round that handles those near their time and a fixed share of the rest.

@@ -105,6 +105,27 @@ def test_voters_are_servers_that_answer_whatever_the_recorders_cluster_file_says
         wait_until(lambda: "server:2 " in json.dumps(cluster.status("recorder:0").get("troubles")))
 
 
+def test_a_title_has_its_id_labels_and_protection_from_its_first_picture(cluster, film):
+    url = f"udp://{free_group(cluster)}"
+    order(cluster, url, "--id", "tv/news/1", "--label", "news", "--label", "basic", "--protect")
+
+    def refuses_the_id():
+        done = cluster.kvod("capture", url, "--name", "Other", "--id", "tv/news/1", expect=None)
+        return "has the id 'tv/news/1' already" in done.stderr
+
+    assert refuses_the_id()
+    with on_air(film, url, 100) as sender:
+        wait_until(lambda: listed(cluster))
+        live = listed(cluster)
+        sender.wait()
+    cluster.kvod("capture", "stop", TITLE)
+    wait_until(lambda: orders(cluster)[TITLE]["state"] == "recorded")
+    for title in live, listed(cluster):
+        assert (title["film_id"], title["labels"]) == ("tv/news/1", ["basic", "news"])
+        assert title["protection"] == live["protection"] is not None
+    assert refuses_the_id()
+
+
 def test_the_next_programme_on_a_unicast_port_is_whole_and_both_let_go_of_it(cluster, film):
     addresses = [cluster.nodes[node]["address"].split(":")[0] + ":5004" for node in RECORDERS]
     urls = [f"udp://{address}" for address in addresses]

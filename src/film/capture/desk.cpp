@@ -8,6 +8,7 @@
 #include "film/capture/feed/url.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/etcd/agreed_clock.h"
+#include "service/store/format/protection_value.h"
 
 namespace kvod::capture {
 namespace {
@@ -86,6 +87,29 @@ void refuse_a_taken_port(const Order& order, std::span<const Order> others) {
   }
 }
 
+void set_terms(const Wish& wish, Order& order) {
+  order.set_film_id_was_given(!wish.film_id.empty());
+  order.set_film_id(wish.film_id.empty() ? order.name() : canonical(wish.film_id));
+  if (order.film_id_was_given()) store::Catalog::check_id(order.film_id());
+  for (const std::string& label : store::Catalog::tidy_labels(wish.labels)) order.add_labels(label);
+  if (wish.protection) order.set_protection(store::encode_protection(*wish.protection));
+}
+
+void refuse_a_taken_id(const std::string& id, store::Catalog& catalog) {
+  for (const store::Film& film : catalog.find_films({id})) {
+    if (film.has_id(id)) throw Error("\"{}\" has the id '{}' already", film.name.value, id);
+  }
+}
+
+std::vector<Order> unfinished(std::vector<Order> orders) {
+  std::erase_if(orders, [](const Order& order) { return order.has_finished_ms(); });
+  return orders;
+}
+
+std::vector<Order> read_all(Orders& orders) {
+  return orders.read([](const std::string& why) { throw Error("{}", why); });
+}
+
 // Those that are not called off, under their titles' present names. An order keeps the name that it
 // was given, and `titles rename` changes only the catalog.
 std::vector<Order> as_they_stand(std::vector<Order> orders, const store::StoreConfig& store) {
@@ -116,9 +140,16 @@ Order draft_order(const Wish& wish, const Recorders& recorders, std::span<const 
   order.set_until_ms(ms_of(until));
   order.set_stream_kbps(wish.stream_kbps);
   if (wish.keep_days) order.set_keep_days(*wish.keep_days);
+  set_terms(wish, order);
   for (const Order& other : others) {
-    if (other.name() != order.name() || other.has_finished_ms()) continue;
-    throw Error("there is an order for \"{}\" already: see `kvod capture list`", order.name());
+    if (other.has_finished_ms()) continue;
+    if (other.name() == order.name()) {
+      throw Error("there is an order for \"{}\" already: see `kvod capture list`", order.name());
+    }
+    if (other.film_id() == order.film_id() &&
+        (order.film_id_was_given() || other.film_id_was_given())) {
+      throw Error("the order for \"{}\" has the id '{}' already", other.name(), order.film_id());
+    }
   }
   deal_feeds(wish, recorders, others, order);
   refuse_a_taken_port(order, others);
@@ -130,24 +161,21 @@ Desk::Desk(const store::StoreConfig& store)
       orders_(store),
       now_(store::ask_date(store, std::chrono::seconds(3)).value_or(store::date_now())) {}
 
-std::vector<Order> Desk::list() {
-  return as_they_stand(orders_.read([](const std::string& why) { throw Error("{}", why); }),
-                       store_);
-}
+std::vector<Order> Desk::list() { return as_they_stand(read_all(orders_), store_); }
 
 Order Desk::order(const Wish& wish, const Recorders& recorders) {
   store::Catalog catalog(store_);
   return orders_.add_beside([&](const std::vector<Order>& others) {
-    Order order = draft_order(wish, recorders, as_they_stand(others, store_), now_);
+    Order order = draft_order(wish, recorders, as_they_stand(unfinished(others), store_), now_);
     order.set_id(os::fresh_seed() | 1);
     Key key;
     ensure(RAND_bytes(key.data(), key.size()) == 1, "the system has randomness");
     order.set_key(key.data(), key.size());
-    order.set_film_id(order.name());
     catalog.prepare_to_change();
     if (catalog.find(order.name())) {
       throw Error("the catalog already has a title named '{}'", order.name());
     }
+    if (order.film_id_was_given()) refuse_a_taken_id(order.film_id(), catalog);
     return order;
   });
 }
@@ -155,7 +183,7 @@ Order Desk::order(const Wish& wish, const Recorders& recorders) {
 Order Desk::extend(const std::string& name, Seconds by) {
   constexpr int kMostMarks = 64;
   const std::uint64_t mark = os::fresh_seed();
-  const std::vector<Order> others = list();
+  const std::vector<Order> others = as_they_stand(unfinished(read_all(orders_)), store_);
   const std::optional<Order> extended = amend(find(name), [&](Order& stored) {
     if (std::ranges::count(stored.extensions(), mark) > 0) return;
     const Date until = date_of_ms(stored.until_ms());
@@ -200,8 +228,8 @@ std::optional<Order> Desk::amend(const Order& order, const std::function<void(Or
 
 // A title may have been given the name of an order that waits. The one that began first is meant.
 Order Desk::find(const std::string& name) {
-  for (const Order& order : list()) {
-    if (order.name() == canonical(name) && !order.has_finished_ms()) return order;
+  for (const Order& order : as_they_stand(unfinished(read_all(orders_)), store_)) {
+    if (order.name() == canonical(name)) return order;
   }
   throw Error("nothing called \"{}\" is being recorded, or waits to be", name);
 }

@@ -16,6 +16,9 @@ struct Wish {
   std::optional<Seconds> length;
   std::optional<double> keep_days;
   double stream_kbps = 0;
+  std::string film_id;  // or else its name stands in
+  std::vector<std::string> labels;
+  std::optional<Protection> protection;
 };
 
 struct RecorderEntry {
@@ -24,7 +27,7 @@ struct RecorderEntry {
 };
 using Recorders = std::map<std::uint32_t, RecorderEntry>;  // by id
 
-// With no I/O: the order, but for its id, its key and its film's id. `others` are those in the
+// With no I/O: the order, but for its id and its key. `others` are those in the
 // store.
 Order draft_order(const Wish& wish, const Recorders& recorders, std::span<const Order> others,
                   Date now);

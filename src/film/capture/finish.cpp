@@ -23,6 +23,7 @@
 #include "film/replication/throttle.h"
 #include "protocol/auth/grant.h"
 #include "service/store/catalog/claim.h"
+#include "service/store/format/protection_value.h"
 #include "service/store/session_report.h"
 
 namespace kvod::capture {
@@ -231,6 +232,16 @@ bool is_current(store::Catalog& catalog, const Order& order, std::uint64_t editi
          film->current.value == TitleId{edition};
 }
 
+// A title is listed with a provisional id.
+void confirm_id(const Order& order, store::Film& film) {
+  store::Identity identity = film.identity.value;
+  if (!order.film_id_was_given() || identity.id != order.film_id() ||
+      std::exchange(identity.origin, store::IdOrigin::kGiven) == store::IdOrigin::kGiven) {
+    return;
+  }
+  film.identity.set(identity);
+}
+
 // A restore may have taken the edition's id, and an extension, from the order. Only a recording has
 // no master.
 void note_finished(const Order& order, const store::Film& film, const Site& site) {
@@ -303,7 +314,12 @@ bool list_live_edition(const Order& order, const Site& site) {
     if (film.key == title.film_key()) continue;  // the other recorder has just listed it
     if (film.has_id(order.film_id())) title.film_id = store::distinct_id(order.film_id(), title.id);
   }
+  title.labels = {order.labels().begin(), order.labels().end()};
+  if (!order.protection().empty()) title.protection = store::decode_protection(order.protection());
   catalog.publish(title, Orders::key_of(order.id()));
+  if (order.film_id_was_given()) {
+    catalog.amend(title.film_key(), std::bind_front(confirm_id, order));
+  }
   return true;
 }
 
@@ -336,6 +352,7 @@ void finish(const Order& order, const Site& site, const std::stop_token& stop) {
       film.publish(store::Edition::of(whole, 0));
       // The live edition was listed with no date, and a purge asks how old a grant can be.
       if (film.identity.version == 0) film.identity.set(film.identity.value);
+      confirm_id(order, film);
     };
     const auto list = [&] {
       orders.amend(order.id(), [&](Order& stored) {

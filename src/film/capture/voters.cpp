@@ -11,6 +11,7 @@
 #include "film/recording/remote_log.h"
 #include "film/recording/seating.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/format/protection_value.h"
 
 namespace kvod::capture {
 namespace {
@@ -142,9 +143,10 @@ void replace_voter(const Order& order, ServerId absent, const Site& site,
   }
 }
 
-// The key stays out of the logs, whose chunks it opens.
+// The keys stay out of the logs, whose chunks they open.
 std::string note_of(Order order) {
   order.clear_key();
+  order.clear_protection();
   return order.SerializeAsString();
 }
 
@@ -158,6 +160,7 @@ std::optional<Order> recall_order(const Title& edition, const Directory& directo
     Order noted;
     if (!reply || !noted.ParseFromString(reply->chunk().note()) || !noted.has_format()) continue;
     noted.set_key(edition.key.data(), edition.key.size());
+    if (edition.protection) noted.set_protection(store::encode_protection(*edition.protection));
     if (order) merge(*order, noted);
     order = noted;
   }

@@ -8,6 +8,7 @@
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/destination.h"
+#include "operate/commands/key_options.h"
 #include "operate/commands/print_json.h"
 
 namespace kvod::commands {
@@ -17,6 +18,8 @@ struct CaptureOptions {
   capture::Wish wish;
   std::optional<std::string> from;
   std::optional<std::string> until;
+  bool protect = false;
+  ingest::KeyOrder keys;
   Seconds extension = 0;
   bool json = false;
 };
@@ -68,6 +71,7 @@ capture::Order place_order(CaptureOptions& options, const cluster::Cluster& clus
   options.wish.from = date_of(options.from);
   options.wish.until = date_of(options.until);
   options.wish.stream_kbps = cluster.budgets.bitrate_kbps;
+  if (options.protect) options.wish.protection = options.keys.fulfil();
   capture::Recorders recorders;
   for (const cluster::Node& node : cluster.all(cluster::Role::kRecorder)) {
     recorders[node.name.id] = {node.address.ip, node.site};
@@ -93,6 +97,14 @@ void add_capture(CLI::App& app) {
       ->excludes(until);
   command.add_option("--keep", wish.keep_days, "Erase the title so many days after its end")
       ->check(CLI::Range(0.0, kMostDays));
+  command.add_option("--id", wish.film_id, "The film's id (default: its name)")
+      ->check([](const std::string& id) -> std::string { return id.empty() ? "it is empty" : ""; });
+  command
+      .add_option("--label", wish.labels, "A label by which tokens may name it; repeat for more")
+      ->allow_extra_args(false);
+  CLI::Option* protect =
+      command.add_flag("--protect", options->protect, "Give it to apps only encrypted");
+  for (CLI::Option* option : add_key_options(command, options->keys)) option->needs(protect);
   command.add_flag("--json", options->json, "Print JSON");
   CLI::App* list = command.add_subcommand("list", "List the orders");
   CLI::App* extend = command.add_subcommand("extend", "Put a recording's end later");
@@ -111,6 +123,10 @@ void add_capture(CLI::App& app) {
     const std::string& name = options->wish.name;
     if (command.get_subcommands().empty() && (options->wish.urls.empty() || name.empty())) {
       throw UsageError("give a feed's URL and --name, or one of list, extend, stop and disks-gone");
+    }
+    for (const char* term : {"--id", "--label", "--protect"}) {
+      if (command.get_subcommands().empty() || command.count(term) == 0) continue;
+      throw UsageError("{} is for a new order; `kvod titles` changes a title that has begun", term);
     }
     const cluster::Cluster cluster = load_cluster();
     capture::Desk desk(cluster::store_config(cluster));

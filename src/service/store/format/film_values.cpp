@@ -5,6 +5,7 @@
 #include "base/core/unicode.h"
 #include "service/store/format/film.pb.h"
 #include "service/store/format/keys.h"
+#include "service/store/format/protection_value.h"
 
 namespace kvod::store {
 namespace {
@@ -225,6 +226,20 @@ Protection read_protection(const stored::Protection& in, const Delivered& delive
 }
 
 }  // namespace
+
+std::string encode_protection(const Protection& protection) {
+  stored::Protection out;
+  write_protection(protection, out);
+  return out.SerializeAsString();
+}
+
+Protection decode_protection(std::string_view bytes) {
+  stored::Protection in;
+  if (!in.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw Error("a film's protection is malformed");
+  }
+  return read_protection(in, {});
+}
 
 Edition read_edition(const stored::Edition& in) {
   Edition edition{
