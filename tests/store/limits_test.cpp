@@ -118,7 +118,7 @@ TEST_F(Limits, AnOrderThatIsOftenExtendedStopsGrowingAndLosesNoExtension) {
   capture::Desk desk(store_.config());
   const capture::Order first = desk.order(
       {.urls = {"udp://239.1.1.1:5000"}, .name = "Final", .length = 3600, .stream_kbps = 6000},
-      {{0, 0x7F000001}});
+      {{0, {0x7F000001}}});
   capture::Order order;
   for (int each = 0; each < 70; ++each) order = desk.extend("Final", 1);
   EXPECT_THAT(order.extensions(), SizeIs(64));
