@@ -137,6 +137,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [The page does what its viewer meant](the-page-does-what-its-viewer-meant.md)
 - [Only a viewer's own act is a key](only-a-viewers-act-is-a-key.md)
 - [Play that nobody may be watching](play-that-nobody-may-be-watching.md)
+- [An act keeps its date, however long it is held up](an-act-keeps-its-date.md)
 
 ## Ingest, copies and flash
 
