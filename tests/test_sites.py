@@ -1,13 +1,14 @@
-"""`kvod status` and `kvod drain` on a cluster in three sites, and a hub that is retired."""
+"""Clusters in three sites, which are drained or lost, and a hub that is retired."""
 
 import os
 import re
 from pathlib import Path
 
+from feeds import CLOSED_GROUPS, free_group, frames_stored, listed, make_feed, on_air, order
 from film_checks import SMALL_STREAMS, make_small_film
 from harness import wait_until
 from machines import Machines
-from viewing import TITLE, Watcher, sessions
+from viewing import FPS, TITLE, Watcher, decode_numbers, sessions
 
 SITES = ["north", "south", "west"]
 
@@ -64,6 +65,27 @@ def test_a_site_is_drained_and_switched_off_and_then_no_other_could_be(tmp_path)
         assert "no majority" in cluster.kvod("drain", "site:south", expect=1).stderr
         assert "no server or access node" in cluster.kvod("drain", "site:east", expect=2).stderr
         assert_unharmed(viewers)
+
+
+def test_a_recording_loses_no_picture_with_a_site(tmp_path):
+    seconds = 12
+    north = "store:0", "server:0", "server:3", "recorder:0"
+    with Machines(tmp_path / "state", "--servers", 6, "--recorders", 2) as cluster:
+        give_each(cluster, ["store", "server", "recorder"], "site", lambda id: SITES[id % 3])
+        film = make_feed(tmp_path, seconds, CLOSED_GROUPS)
+        url = f"udp://{free_group(cluster)}"
+        order(cluster, url)
+        with on_air(film, url, 100) as sender:
+            wait_until(lambda: frames_stored(cluster) > 0)
+            cluster.switch_off(*north)
+            sender.wait()
+        wait_until(lambda: frames_stored(cluster) >= seconds * FPS)
+        cluster.switch_on(*north)
+        cluster.kvod("capture", "stop", TITLE)
+        wait_until(lambda: listed(cluster).get("state") == "on view")
+        cluster.kvod("export", TITLE, "--output", tmp_path / "recorded.ts")
+        sent = list(range(seconds * FPS))
+        assert decode_numbers("-i", tmp_path / "recorded.ts")[:len(sent)] == sent
 
 
 def test_a_hub_is_retired_into_another_that_has_room(tmp_path):
