@@ -16,7 +16,7 @@ Servers had a `rack`, which only spread copies.
 | **`rack` is the older name of `site`, and turns `site_room` off by default** | Built. The code has one notion, and a released cluster file means what it did |
 
 `FailureDomains` says which nodes room is kept for losing at once. A domain is a site where the service could outlast it, and otherwise one node. Each rule that said "any one node" now says "any one domain".
-With no site named every domain is one node, and the sums are the old ones: three simulations gave the same histories, byte for byte, before and after.
+With no site named every domain is one node, and the sums are the old ones: five simulations gave the same histories, byte for byte, before and after.
 
 - **Servers** need three sites. With two, one has most of a recording's voters, and half of the servers would idle.
 - **A hub** needs two, since it has no vote. Its boxes' standbys are in the other.
@@ -28,9 +28,10 @@ With no site named every domain is one node, and the sums are the old ones: thre
 |---|---|---|
 | Room for one machine | | Seed 3: 7,878 broken promises |
 | Room for the site's streams: a third of each server | 8,610 viewers, 228 stalls, 328 gap frames; 27 broken | Seed 5: 12 broken. Seeds 3 and 4 had no gap when they were stopped, after the first fault |
-| **And room to catch up, and a server that has its share passes a guest on** | 7,433 viewers, no stall or gap | SIMS |
+| **And room to catch up, and a server that has its share passes a guest on** | 7,433 viewers, no stall or gap. Seed 11: 7,535, and none | Seeds 3, 4 and 5: no stall or gap |
 
-The last two went in together, and were not measured apart.
+The last two went in together, and were not measured apart. The runs had five cores of a busy machine, and met every target: controls took 150 ms at p99, and the slowest save 2.2 s.
+Of the swarm's 399 evenings from seed 7300001, the 70 that drew sites were simulated, and all passed. Its stream for sites was picked so that no evening that a test pins draws any.
 
 **I expected a third to be enough, and a plan agreed.** A plan has no missed film. The meters of the second row showed two causes.
 
