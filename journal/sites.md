@@ -26,7 +26,7 @@ With no site named every domain is one node, and the sums are the old ones: five
 
 | Step | Run, seed 3 | Simulated |
 |---|---|---|
-| Room for one machine | | Seed 3: 7,878 broken promises |
+| Room for one machine | 11,963 broken promises by 135 s | Seed 3: 7,878 |
 | Room for the site's streams: a third of each server | 8,610 viewers, 228 stalls, 328 gap frames; 27 broken | Seed 5: 12 broken. Seeds 3 and 4 had no gap when they were stopped, after the first fault |
 | **And room to catch up, and a server that has its share passes a guest on** | 7,433 viewers, no stall or gap. Seed 11: 7,535, and none | Seeds 3, 4 and 5: no stall or gap |
 

@@ -75,6 +75,7 @@ TEST(Scenario, AFaultOfASiteStrikesItsServersAndItsMachineOfTheStore) {
         kLeast,
         {"cluster.servers=7", "cluster.sites=3", fmt::format("fault.0={{at_s=1, {}}}", fault)});
     std::vector<std::string> nodes;
+    nodes.reserve(scenario.faults.size());
     for (const FaultSpec& each : scenario.faults) {
       nodes.push_back(NodeName{each.role, each.index.value()}.to_string());
     }

@@ -297,8 +297,8 @@ class ServerPolicy::State {
   Announcer announcer_;
 };
 
-ServerPolicy::ServerPolicy(ServerLimits limits, Streams& streams, ServerEffects& effects)
-    : state_(std::make_unique<State>(std::move(limits), streams, effects)) {}
+ServerPolicy::ServerPolicy(const ServerLimits& limits, Streams& streams, ServerEffects& effects)
+    : state_(std::make_unique<State>(limits, streams, effects)) {}
 ServerPolicy::~ServerPolicy() = default;
 
 void ServerPolicy::node_up(Time /*now*/, AccessId node) { state_->admission_.node_up(node); }

@@ -40,7 +40,7 @@ struct StreamView {
 // One server's leases and the schedule of its streams.
 class ServerPolicy {
  public:
-  ServerPolicy(ServerLimits limits, Streams& streams, ServerEffects& effects);
+  ServerPolicy(const ServerLimits& limits, Streams& streams, ServerEffects& effects);
   ~ServerPolicy();
 
   void node_up(Time now, AccessId node);
