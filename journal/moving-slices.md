@@ -56,11 +56,14 @@ If the heir is down behind a fence, those slices wait for it: it may have begun 
 `mover_test.cpp` runs the real mover, deeds, map and merger over groups in memory, and knows what each key should hold at each instant. Two movers run at once, and are killed and cut off. Requests come late and twice, reads come from members that are behind,
 nodes and movers have old maps and cluster files, and whole groups go back or are wiped. It breaks each of twelve rules by changing messages on their way, so the product has no switch for that. Each is caught, all but one within a dozen seeds.
 
+On the code as it stands, 8,000 seeds pass, with 59,000 moves and 6,500 lost groups. The tests run 150.
+
 | Found | By | Cure |
 |---|---|---|
 | A member that reached only some groups, after a mover had been killed at its first step, took a used group 0 with no deed for one that owned nothing, and **swept all of it away** | The model, at its 87th seed | Nothing is swept from a group with no deed |
 | What a node with an old cluster file wrote into a wiped group 0 stayed there for good | The model, in one seed of 6,000 | A group is swept when it is first given a deed |
-| That cure would erase a restored group 0, if it were started beside an earlier store's groups | Reading it | Settling refuses while a group 0 with no deed has places, and others claim slices |
+| After group 0 was lost, a mover whose cluster file lacked the newest group adopted that group's slices as empty, and moved them on at a higher epoch. The true copy would have been swept | The model, in two seeds of the next 4,000 | Each deed has the number of groups, and a mover with fewer refuses. Should all those deeds be lost, epochs still rank by that number |
+| The second cure would erase a restored group 0, if it were started beside an earlier store's groups | Reading it | Settling refuses while a group 0 with no deed has places, and others claim slices |
 | A mover whose cluster file lacked the heir began a new move over a fence, and so lifted it | Writing the model | It refuses |
 | With steps of 1 for a move and 2 for a lifted fence, two groups that went back could tie with the true owner | Writing the model | The steps are 2 and 3 |
 

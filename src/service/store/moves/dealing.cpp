@@ -53,6 +53,12 @@ void adopt_strays(Deeds& deeds) {
   }
 }
 
+// Whoever has an old cluster file would take the slices of the groups that it lacks for strays.
+bool know_of_other_groups(const Deeds& deeds) {
+  return std::ranges::any_of(
+      deeds, [&](const auto& each) { return each.second.groups_known > deeds.size(); });
+}
+
 std::size_t share_of(std::uint32_t group, std::size_t groups) {
   if (groups == 1) return keys::kSlices;
   return group == 0 ? 0 : (keys::kSlices + groups - 1 - group) / (groups - 1);
@@ -60,15 +66,22 @@ std::size_t share_of(std::uint32_t group, std::size_t groups) {
 
 }  // namespace
 
+// A move into a group that was added later outranks all that a mover with an older cluster file
+// can do, even once every group in that file has lost its deed.
+std::uint64_t epoch_after_a_move(std::uint64_t epoch, std::size_t groups) {
+  return std::max<std::uint64_t>(epoch, std::uint64_t{groups} << 32) + kEpochsForAMove;
+}
+
 Deeds settled(const Deeds& deeds, std::size_t groups) {
   Deeds after = deeds;
   for (auto& [group, deed] : after) {
     yield_to_later_owners(deed, deeds);
     call_off_departure(deed, deeds);
   }
-  if (deeds.size() < groups) return after;
+  if (deeds.size() < groups || know_of_other_groups(deeds)) return after;
   adopt_strays(after);
   for (auto& [group, deed] : after) {
+    deed.groups_known = static_cast<std::uint32_t>(groups);
     if (!deed.stored.empty()) continue;
     for (int slice = 0; slice < keys::kSlices; ++slice) {
       deed.owners[slice] = latest_owner(after, slice);
@@ -78,12 +91,7 @@ Deeds settled(const Deeds& deeds, std::size_t groups) {
 }
 
 std::optional<Transfer> next_transfer(const Deeds& deeds, std::size_t most) {
-  for (int slice = 0; slice < keys::kSlices; ++slice) {
-    const auto owner = deeds.find(latest_owner(deeds, slice).group);
-    if (owner == deeds.end() || owner->second.departure) {
-      throw Error("the store has subscribers in a group that the cluster file lacks");
-    }
-  }
+  if (know_of_other_groups(deeds)) throw Error("the store has groups that the cluster file lacks");
   const auto surplus = [&](const Deeds::value_type& each) {
     return static_cast<std::ptrdiff_t>(each.second.held().count()) -
            static_cast<std::ptrdiff_t>(share_of(each.first, deeds.size()));

@@ -16,6 +16,8 @@ using Deeds = std::map<std::uint32_t, Deed>;  // by group; those that are out of
 inline constexpr std::uint64_t kEpochsForAMove = 2;
 inline constexpr std::uint64_t kEpochsForALiftedFence = 3;
 
+std::uint64_t epoch_after_a_move(std::uint64_t epoch, std::size_t groups);
+
 // The deeds once no move is under way and each slice has one owner, as far as these deeds can tell.
 // `groups` is how many the store has.
 Deeds settled(const Deeds& deeds, std::size_t groups);
@@ -27,7 +29,7 @@ struct Transfer {
 };
 
 // The next step to even shares, of `most` slices at most. Group 0 has a share only if it is alone.
-// `deeds` are settled, and of every group. Throws Error if a slice is in a group beyond those.
+// `deeds` are settled, and of every group. Throws Error if the store has had more groups.
 std::optional<Transfer> next_transfer(const Deeds& deeds, std::size_t most);
 
 }  // namespace kvod::store

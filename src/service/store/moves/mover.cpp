@@ -50,7 +50,8 @@ std::vector<std::pair<std::string, std::string>> ranges_with(const Slices& slice
 Deed given_to(Deed deed, const Transfer& transfer, const Deed& of_source) {
   for (int slice = 0; slice < keys::kSlices; ++slice) {
     if (transfer.slices[slice]) {
-      deed.owners[slice] = {transfer.to, of_source.owners[slice].epoch + kEpochsForAMove};
+      deed.owners[slice] = {
+          transfer.to, epoch_after_a_move(of_source.owners[slice].epoch, of_source.groups_known)};
     }
   }
   deed.departure.reset();

@@ -74,6 +74,7 @@ Slices Deed::held() const {
 std::string encode(const Deed& deed) {
   stored::Deed out;
   out.set_group(deed.group);
+  out.set_groups(deed.groups_known);
   for (int slice = 0; slice < keys::kSlices; ++slice) {
     out.add_owners(deed.owners[slice].group + 1);  // so that nobody takes one byte
     out.add_epochs(deed.owners[slice].epoch);
@@ -103,6 +104,7 @@ Deed decode_deed(std::string_view value, std::uint32_t group, std::size_t groups
   for (int slice = 0; slice < keys::kSlices; ++slice) {
     deed.owners[slice] = {in.owners(slice) - 1, in.epochs(slice)};
   }
+  deed.groups_known = in.groups();
   if (in.leaving().empty()) return deed;
   using Stage = Deed::Departure::Stage;
   deed.departure = {.heir = in.heir(), .stage = in.fenced() ? Stage::kFenced : Stage::kCopying};

@@ -70,6 +70,7 @@ struct Deed {
   std::uint32_t group = 0;
   std::array<Owner, keys::kSlices> owners;
   std::optional<Departure> departure;
+  std::uint32_t groups_known = 0;  // the most that the store has been seen to have
   std::string stored;  // the value that it was read from, or empty if the group has none
 };
 

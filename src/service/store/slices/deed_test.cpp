@@ -51,6 +51,7 @@ TEST(Deed, OnlyALoneGroupOwnsAnythingWithoutOne) {
 
 TEST(Deed, IsReadAsItWasWrittenAndOnlyByItsGroup) {
   Deed deed = deed_of(2, {2, 7});
+  deed.groups_known = 3;
   deed.owners[3] = {};
   deed.owners[4] = {0, 9};
   deed.departure = {.slices = Slices().set(5).set(255), .heir = 1, .stage = Stage::kFenced};
