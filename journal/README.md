@@ -165,6 +165,8 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Restarting a second member, and moving one](store-upkeep.md)
 - [The store at ten times Friday, on paper](store-sharding.md)
 - [25,000 saves a second in one store](store-at-a-million-homes.md)
+- [Racing the stores](racing-the-stores.md)
+- [Moving slices while viewers save](moving-slices.md)
 - [Routing subscribers to groups of the store](routing-to-groups.md)
 - [Nodes follow the catalog by its changes](a-catalog-by-its-changes.md)
 - [A catalog that outlives the store](a-catalog-that-outlives-the-store.md)
