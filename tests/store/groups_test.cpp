@@ -6,6 +6,7 @@
 #include "service/store/catalog/catalog.h"
 #include "service/store/catalog/crowd_visit.h"
 #include "service/store/format/keys.h"
+#include "service/store/known_groups.h"
 #include "service/store/member/member_folder.h"
 #include "service/store/moves/rebalance.h"
 #include "service/store/sessions/stored_orders.h"
@@ -232,9 +233,33 @@ TEST(Groups, AUsedStoreServesOnWhileGroupsThatAreListedHaveYetToStart) {
   Subscribers(store.config()).block(kAnn);
   run_until(node.loop, [&] { return node.store.stop_list().blocks(kAnn); });
 
+  EXPECT_EQ(back_up(store.config(), store.scratch("backup")).positions, 1);
+
   rebalance(store.start_all().config());
   EXPECT_EQ(node.resume(kAnn), 5);
   EXPECT_TRUE(node.store.stop_list().blocks(kAnn));
+}
+
+TEST(Groups, ARestoreOfTheFirstByAnOldClusterFileLeavesTheOthersTheirNewerPlaces) {
+  Split store(3);
+  store.fill();
+  const std::filesystem::path file = store.real.scratch("backup");
+  back_up(store.real.config(), file);
+  const SubscriberId ann = store.one_of(1);
+  store.write(ann, keys::of(Viewing{ann, kFilm}), encode(viewing_at(999, date_now())));
+  store.real.kill(0);
+  store.real.wipe(0);
+  store.real.start(0);
+  await([&] { return !store.keys_in(0, keys::kGroups).empty(); });
+
+  const auto by_the_old_file = [&] {
+    StoreConfig config = store.real.config();
+    config.known = std::make_shared<KnownGroups>();
+    config.known->hear({store.real.config().known->at(0)});
+    return config;
+  };
+  EXPECT_THAT(restore(by_the_old_file(), file).kept, ElementsAre("group 1", "group 2"));
+  EXPECT_EQ(Node(by_the_old_file()).resume(ann), 999);
 }
 
 TEST(Groups, ACrowdIsPresentInEachAndLeavesNothingInAny) {

@@ -27,9 +27,10 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPatience = std::chrono::seconds(15);
 
-// A backup of 5.0.0 or later begins with the name of its store, and its own date.
+// A backup of 5.0.0 or later begins with the name of its store, and its own date. One of several
+// groups lists them too.
 bool is_of_the_origin(const std::string& key) {
-  return key == keys::kStoreName || key == keys::kBackedUp;
+  return key == keys::kStoreName || key == keys::kBackedUp || key == keys::kGroups;
 }
 
 // The catalog is merged with what is newer. Whatever else a backup holds is put back as it is.
@@ -344,6 +345,18 @@ class Destination {
   std::array<std::uint32_t, kSlices> owners_{};
 };
 
+// If only group 0 was lost, and the cluster file is from before the split, the others soon say so.
+void await_other_groups(const StoreConfig& config) {
+  constexpr Duration kTimeToAnnounce = std::chrono::seconds(5);
+  Client first(config, kPatience);
+  learn_groups(config, first);
+  const Time give_up = std::chrono::steady_clock::now() + kTimeToAnnounce;
+  while (config.count_groups() == 1 && std::chrono::steady_clock::now() < give_up) {
+    rest({}, std::chrono::milliseconds(200));
+    learn_groups(config, first);
+  }
+}
+
 // The catalog comes after the places, so that nobody can open a film before their place in it is
 // back. The orders to record come after that, since recorders act on them at once, by the catalog.
 Restored restore_once(const StoreConfig& config, const fs::path& file,
@@ -351,7 +364,10 @@ Restored restore_once(const StoreConfig& config, const fs::path& file,
                       const std::function<void(const CatalogChanges&)>& last_step,
                       const std::function<std::string(const std::string&)>& amend_order) {
   const Tally tally = tally_of(file);
-  const std::string digest = read_archive(file, [](const auto&, const auto&) {});
+  bool was_split = false;
+  const std::string digest = read_archive(
+      file, [&](const std::string& key, const auto&) { was_split |= key == keys::kGroups; });
+  if (was_split) await_other_groups(config);
   Router store(config, kPatience);
   Destination destination(config, store, digest);
 
@@ -361,7 +377,8 @@ Restored restore_once(const StoreConfig& config, const fs::path& file,
   read_archive(file, [&](const std::string& key, const std::string& value) {
     if (key == keys::kBackedUp) backed_up = decode_date(value);
     Filling* const group = destination.group_for(key);
-    if (group == nullptr || key == keys::kStoreName) return;  // nodes tell a new store by its own
+    if (group == nullptr || key == keys::kGroups) return;
+    if (key == keys::kStoreName) return;  // nodes tell a new store by its own
     Batches& writes = group->run->writes();
     if (key.starts_with(keys::kOrders)) {
       merge_orders(group->client, SubscriberId{keys::id_in(key)}, decode_orders(value));
@@ -419,6 +436,7 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   refuse_to_replace_a_newer(file, client, store);
   archive.add(keys::kStoreName, name);
   archive.add(keys::kBackedUp, encode(date_now()));
+  if (const auto groups = client.read(keys::kGroups)) archive.add(groups->key, groups->value);
 
   Tally tally;
   Instants instants;

@@ -52,6 +52,20 @@ bool mark_if_whole(Client& first, Client& group, std::uint32_t number) {
   return true;
 }
 
+// For a group 0 that has never been split. Groups that do not answer may have yet to start.
+void require_no_rival(const StoreConfig& config) {
+  for (std::uint32_t number = 1; number < config.count_groups(); ++number) {
+    Client group(config.of_group(number), 2s);
+    try {
+      if (read_deed(group, number, config.count_groups()).held().any()) {
+        throw Error("{}", kTwoOwners);
+      }
+    } catch (const Unanswered& silence) {
+      spdlog::debug("store: group {}: {}", number, silence.what());
+    }
+  }
+}
+
 }  // namespace
 
 void keep_marking_whole(const StoreConfig& config, const std::stop_token& stop) {
@@ -74,6 +88,12 @@ bool was_made_anew(Client& first, Client& group, std::uint32_t number) {
 
 void require_whole_groups(const StoreConfig& config, Client& first) {
   learn_groups(config, first);
+  if (config.count_groups() == 1) return;
+  const Deed deed = read_deed(first, 0, config.count_groups());
+  if (deed.held().all()) {
+    if (deed.stored.empty()) require_no_rival(config);
+    return;
+  }
   for (std::uint32_t number = 1; number < config.count_groups(); ++number) {
     Client group(config.of_group(number), kPatience);
     if (group.read(keys::kRestoring)) {

@@ -10,6 +10,12 @@ namespace kvod::store {
 
 class Client;
 
+inline constexpr std::string_view kTwoOwners =
+    "group 0 of the store has places and has never been split, but other groups have subscribers. "
+    "If their folders are from an earlier store, empty them. If group 0 was restored while they "
+    "were "
+    "down, theirs are the newer places: empty group 0, and restore it again while they run";
+
 // `first` is a client of group 0. It never takes a group off the list. Throws Error.
 void announce_groups(Client& first, const StoreConfig& config);
 

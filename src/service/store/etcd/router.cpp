@@ -18,14 +18,27 @@ constexpr Duration kPatienceForADeed = 2s;
 }  // namespace
 
 Router::Router(const StoreConfig& config, Duration patience, std::stop_token stop)
-    : config_(config), patience_(patience), stop_(std::move(stop)), map_(config.count_groups()) {}
+    : config_(config),
+      patience_(patience),
+      stop_(std::move(stop)),
+      map_(config.count_groups()),
+      may_lack_groups_(config.count_groups() == 1) {}
+
+Client& Router::client_of(std::uint32_t group) {
+  return clients_.try_emplace(group, config_.of_group(group), patience_, stop_).first->second;
+}
 
 Client& Router::client_for(int slice) {
   const Time give_up = Clock::now() + patience_;
+  // A group 0 that was made anew has no deed for a moment, and would pass for the only one.
+  if (may_lack_groups_) {
+    learn_groups(config_, client_of(0));
+    if (config_.count_groups() > 1) map_.hear({.group = 0});
+    may_lack_groups_ = false;
+  }
   std::optional<std::uint32_t> group;
   while (!(group = map_.group_of(slice))) seek_owner(slice, give_up);
-  Client& client =
-      clients_.try_emplace(*group, config_.of_group(*group), patience_, stop_).first->second;
+  Client& client = client_of(*group);
   client.hold(map_.deed_of(*group));
   return client;
 }

@@ -43,12 +43,14 @@ class Router {
 
  private:
   Client& client_for(int slice);
+  Client& client_of(std::uint32_t group);
   void seek_owner(int slice, Time give_up);
 
   StoreConfig config_;
   Duration patience_;
   std::stop_token stop_;
   SliceMap map_;
+  bool may_lack_groups_;  // it knows of one, and has yet to ask that
   std::map<std::uint32_t, Client> clients_;
 };
 

@@ -47,6 +47,13 @@ class EtcdLink final : public GroupLink {
   Client client;
 };
 
+// Group 0 has no deed, though another group has slices.
+bool is_claimed_past_group_0(const States& states) {
+  const auto claims = [](const auto& each) { return each.second.deed.held().any(); };
+  return states.contains(0) && states.at(0).deed.stored.empty() &&
+         std::ranges::any_of(states, claims);
+}
+
 class Links {
  public:
   Links(const StoreConfig& config, Duration patience, const std::stop_token& stop = {}) {
@@ -64,13 +71,7 @@ class Links {
 
   Mover take_turn(const States& in, Mover::Sizes sizes) {
     // Settling would sweep group 0's places away, as an old copy of theirs.
-    const auto claims = [](const auto& each) { return each.second.deed.held().any(); };
-    if (in.contains(0) && in.at(0).deed.stored.empty() && std::ranges::any_of(in, claims) &&
-        has_places(client(0))) {
-      throw Error(
-          "group 0 of the store has places and has never been split, but other groups have "
-          "subscribers: their folders are from an earlier store, so empty them");
-    }
+    if (is_claimed_past_group_0(in) && has_places(client(0))) throw Error("{}", kTwoOwners);
     std::map<std::uint32_t, GroupLink*> links;
     for (const auto& [group, state] : in) links[group] = &links_.at(group);
     return {links, size(), os::fresh_seed(), sizes};
@@ -131,8 +132,13 @@ class Settler {
   // Returns when to look again.
   Duration look() {
     // Only the others' deeds show that this group's disks have gone back.
-    if (Clock::now() < next_survey_ && is_calm(links_.read(config_.group))) return kBetweenLooks;
+    // The members of a group 0 that was made anew may know of no other.
+    if (Clock::now() < next_survey_ && is_calm(links_.read(config_.group)) &&
+        is_calm(links_.read(0))) {
+      return kBetweenLooks;
+    }
     const States states = survey();
+    if (has_lost_the_others(states)) announce_groups(links_.client(0), config_);
     const Duration still = stillness_.observe(states, Clock::now());
     if (!needs_settling(states)) {
       next_survey_ = Clock::now() + kBetweenSurveys;
@@ -147,6 +153,10 @@ class Settler {
  private:
   static bool is_calm(const GroupState& state) {
     return !state.is_taken() && !state.deed.stored.empty() && !state.deed.departure;
+  }
+
+  bool has_lost_the_others(const States& states) {
+    return is_claimed_past_group_0(states) && !has_places(links_.client(0));
   }
 
   bool needs_settling(const States& states) const {
