@@ -52,6 +52,15 @@ Two other ways to know that a group is whole were dropped. Asking group 0 at eac
 back on the path of every start. Trusting the node's own copy of the catalog is a race: the node may
 hear of the emptied group before it hears of the emptied catalog.
 
+## What a tester found
+
+| Find | Cure |
+|---|---|
+| With one listed group not started, nodes with the new file served nobody, as no group gets a deed until all answer | A group 0 with places and no deed goes on as the only one |
+| Group 0 was lost, and restored by the file from before the split. It took every place, beside groups with newer ones, and nobody announced those again | The others look at group 0 every second, and announce themselves. A restore of a split store's backup waits 5 s for that |
+| One save through the API, which gave no anchor, made a lost group "not empty", so it could not be restored | The API's saves need `whole` too |
+| `records` left out a lost group's bills, and said nothing | Readers refuse such a group |
+
 ## Measured
 
 Real processes on one machine, while compilers shared it. Each row ran once, with four groups for
@@ -67,6 +76,8 @@ isolation once and of refusal eight times.
 
 ## Left as it is
 
+- If the other groups are down while group 0 is restored by a file from before the split, both hold
+  the subscribers. `kvod status` then fails, and says what to do.
 - A group that is slow, but still in touch, shares a node's window of reports with the others. Saves
   and resumes share nothing.
 - The date comes from group 0 alone. Nodes count on without it, but `block` and `forget` need it.

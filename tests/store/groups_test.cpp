@@ -206,6 +206,10 @@ TEST_F(LostGroup, AnswersNoResumeUntilARestoreWhichLeavesTheOthersAlone) {
   EXPECT_TRUE(node_.store.stop_list().blocks(lost_));
   EXPECT_THAT([&] { back_up(store_.real.config(), file_); },
               ThrowsMessage<Error>(HasSubstr("group 1 of the store has lost its data")));
+  EXPECT_THAT([&] { store_.records(); }, ThrowsMessage<Error>(HasSubstr("has lost its data")));
+  EXPECT_THAT([&] { store_.place_of(lost_); },
+              ThrowsMessage<Error>(HasSubstr("has lost its data")));
+  EXPECT_EQ(store_.place_of(other_), 999);
 
   EXPECT_THAT(restore(store_.real.config(), file_).kept, ElementsAre("group 0", "group 2"));
   EXPECT_EQ(node_.resume(lost_), raw(lost_));

@@ -2,6 +2,7 @@
 
 #include "base/core/unicode.h"
 #include "operate/cluster/credentials.h"
+#include "service/store/format/keys.h"
 
 namespace kvod::api {
 namespace {
@@ -17,7 +18,8 @@ Backend::Backend(const cluster::Cluster& cluster)
     : cluster_(cluster),
       config_(cluster::store_config(cluster)),
       follower_(config_, directory_, poster(), [this](Time, auto&) { has_directory_ = true; }),
-      sessions_(config_, poster()) {}
+      sessions_(config_, poster(),
+                [](store::Viewing) { return std::string(store::keys::kWhole); }) {}
 
 Backend::~Backend() {
   own_thread_.stop();

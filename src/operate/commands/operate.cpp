@@ -12,9 +12,9 @@
 #include "operate/upkeep/doctor.h"
 #include "operate/upkeep/drain.h"
 #include "operate/upkeep/survey.h"
-#include "service/store/backup/whole_groups.h"
 #include "service/store/member/replace.h"
 #include "service/store/moves/rebalance.h"
+#include "service/store/subscribers/whole_groups.h"
 
 namespace kvod::upkeep {
 NLOHMANN_JSON_SERIALIZE_ENUM(Verdict, {{Verdict::kOk, "ok"},

@@ -4,12 +4,12 @@
 #include "base/io/loop.h"
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/daemon.h"
-#include "service/store/backup/whole_groups.h"
 #include "service/store/catalog/silence_watch.h"
 #include "service/store/member/member.h"
 #include "service/store/moves/rebalance.h"
 #include "service/store/subscribers/expiry.h"
 #include "service/store/subscribers/forgetting.h"
+#include "service/store/subscribers/whole_groups.h"
 
 namespace kvod::daemon {
 

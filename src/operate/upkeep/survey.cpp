@@ -11,10 +11,10 @@
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/quality.h"
 #include "operate/upkeep/site_loss.h"
-#include "service/store/backup/whole_groups.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/etcd/health.h"
 #include "service/store/etcd/router.h"
+#include "service/store/subscribers/whole_groups.h"
 
 namespace kvod::upkeep {
 namespace {

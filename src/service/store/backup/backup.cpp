@@ -10,7 +10,6 @@
 #include "service/store/backup/batches.h"
 #include "service/store/backup/offers.h"
 #include "service/store/backup/stored_catalog.h"
-#include "service/store/backup/whole_groups.h"
 #include "service/store/etcd/announced_groups.h"
 #include "service/store/etcd/router.h"
 #include "service/store/etcd/store_name.h"
@@ -19,6 +18,7 @@
 #include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/forgetting.h"
 #include "service/store/subscribers/record_ranges.h"
+#include "service/store/subscribers/whole_groups.h"
 
 namespace kvod::store {
 namespace {

@@ -17,10 +17,11 @@ constexpr Duration kPatienceForADeed = 2s;
 
 }  // namespace
 
-Router::Router(const StoreConfig& config, Duration patience, std::stop_token stop)
+Router::Router(const StoreConfig& config, Duration patience, std::stop_token stop, Vet vet)
     : config_(config),
       patience_(patience),
       stop_(std::move(stop)),
+      vet_(std::move(vet)),
       map_(config.count_groups()),
       may_lack_groups_(config.count_groups() == 1) {}
 
@@ -40,6 +41,7 @@ Client& Router::client_for(int slice) {
   while (!(group = map_.group_of(slice))) seek_owner(slice, give_up);
   Client& client = client_of(*group);
   client.hold(map_.deed_of(*group));
+  if (vet_) vet_(client);
   return client;
 }
 

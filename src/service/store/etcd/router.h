@@ -15,8 +15,11 @@ namespace kvod::store {
 // must be harmless to repeat.
 class Router {
  public:
+  // Called before each piece of work, which it may forbid by throwing.
+  using Vet = std::function<void(Client&)>;
+
   // `config` may be any group's.
-  Router(const StoreConfig& config, Duration patience, std::stop_token stop = {});
+  Router(const StoreConfig& config, Duration patience, std::stop_token stop = {}, Vet vet = {});
 
   // Throws Error if no group is found to serve the slice within `patience`.
   template <typename Work>
@@ -49,6 +52,7 @@ class Router {
   StoreConfig config_;
   Duration patience_;
   std::stop_token stop_;
+  Vet vet_;
   SliceMap map_;
   bool may_lack_groups_;  // it knows of one, and has yet to ask that
   std::map<std::uint32_t, Client> clients_;

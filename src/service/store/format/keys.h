@@ -42,7 +42,7 @@ inline constexpr std::string_view kForgotten = "forgotten/";
 // A tombstone has come back to the store, which may hold what it stands for.
 inline constexpr std::string_view kTombstoneCame = "tombstone-came";
 inline constexpr std::string_view kStoreName = "found";  // differs in a store that is made anew
-// These four are explained in backup/whole_groups.h.
+// These four are explained in subscribers/whole_groups.h.
 inline constexpr std::string_view kWhole = "whole";
 inline constexpr std::string_view kGroupNames = "group-name/";
 inline constexpr std::string_view kLostFrom = "lost-from";

@@ -42,6 +42,7 @@ void Dispatcher::route(Waiting waiting) {
     // The catalog is in group 0, so another group's own mark says whether it has lost places.
     std::string& anchor = waiting.request.anchor;
     if (*group != 0 && anchor.starts_with(keys::kDirectory)) anchor = keys::kWhole;
+    if (*group == 0 && anchor == keys::kWhole) anchor.clear();
     auto batcher = batchers_.find(*group);
     if (batcher == batchers_.end()) {
       batcher = batchers_.try_emplace(*group, config_.of_group(*group), clock_, *this, post_).first;

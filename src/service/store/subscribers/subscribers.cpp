@@ -10,6 +10,7 @@
 #include "service/store/sessions/pack.h"
 #include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/record_ranges.h"
+#include "service/store/subscribers/whole_groups.h"
 
 namespace kvod::store {
 namespace {
@@ -68,8 +69,9 @@ Orders orders_of(Router& store, SubscriberId subscriber) {
                               [&](Client& client) { return read_orders(client, subscriber); });
 }
 
-void decide(Router& store, SubscriberId subscriber, bool block, Date date) {
-  store.for_subscriber(subscriber, [&](Client& client) {
+// An order holds in a group that awaits its restore too.
+void decide(const StoreConfig& config, SubscriberId subscriber, bool block, Date date) {
+  Router(config, kPatience).for_subscriber(subscriber, [&](Client& client) {
     change_orders(client, subscriber, [&](Orders& orders) { orders.decide(block, date); });
   });
 }
@@ -100,7 +102,9 @@ bool has_open_grant(Router& store, SubscriberId subscriber, const Title& edition
 }  // namespace
 
 Subscribers::Subscribers(const StoreConfig& config)
-    : config_(config), store_(std::make_unique<Router>(config, kPatience)) {}
+    : config_(config),
+      store_(std::make_unique<Router>(config, kPatience, std::stop_token(),
+                                      refuse_lost_groups(config))) {}
 
 Subscribers::~Subscribers() = default;
 
@@ -181,11 +185,11 @@ std::optional<SubscriberId> Subscribers::find_viewer_among(const std::vector<Scr
 }
 
 void Subscribers::block(SubscriberId subscriber) {
-  decide(*store_, subscriber, true, agreed_date(config_));
+  decide(config_, subscriber, true, agreed_date(config_));
 }
 
 void Subscribers::unblock(SubscriberId subscriber) {
-  decide(*store_, subscriber, false, agreed_date(config_));
+  decide(config_, subscriber, false, agreed_date(config_));
 }
 
 // The order ends each session that has begun, and bars what it still has on its way. So no session

@@ -2,7 +2,7 @@
 
 #include <stop_token>
 
-#include "service/store/etcd/client.h"
+#include "service/store/etcd/router.h"
 #include "service/store/session_report.h"
 
 // A place that is not stored means "never watched" only in a group that has lost nothing. In group
@@ -20,6 +20,8 @@ void keep_marking_whole(const StoreConfig& config, const std::stop_token& stop);
 bool was_made_anew(Client& first, Client& group, std::uint32_t number);
 // Throws Error, saying what to do, if any group was.
 void require_whole_groups(const StoreConfig& config, Client& first);
+// For a router whose readers must not take what such a group has for all that there is.
+Router::Vet refuse_lost_groups(const StoreConfig& config);
 
 // Takes what a group has now for all that there is. If it was made anew, the places that it had
 // after `restored_until` are noted as lost.

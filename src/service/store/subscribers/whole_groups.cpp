@@ -1,4 +1,4 @@
-#include "service/store/backup/whole_groups.h"
+#include "service/store/subscribers/whole_groups.h"
 
 #include <spdlog/spdlog.h>
 
@@ -52,6 +52,14 @@ bool mark_if_whole(Client& first, Client& group, std::uint32_t number) {
   return true;
 }
 
+void require_whole(Client& first, Client& group, std::uint32_t number) {
+  if (!was_made_anew(first, group, number)) return;
+  throw Error(
+      "group {} of the store has lost its data, so its subscribers' saves and resumes wait. First "
+      "`kvod restore FILE`, or `kvod restore --from-nodes` to go on without their places",
+      number);
+}
+
 // For a group 0 that has never been split. Groups that do not answer may have yet to start.
 void require_no_rival(const StoreConfig& config) {
   for (std::uint32_t number = 1; number < config.count_groups(); ++number) {
@@ -99,13 +107,17 @@ void require_whole_groups(const StoreConfig& config, Client& first) {
     if (group.read(keys::kRestoring)) {
       throw Error("group {} of the store is being restored; finish that first", number);
     }
-    if (!was_made_anew(first, group, number)) continue;
-    throw Error(
-        "group {} of the store has lost its data, so its subscribers' saves and resumes wait. "
-        "First "
-        "`kvod restore FILE`, or `kvod restore --from-nodes` to go on without their places",
-        number);
+    require_whole(first, group, number);
   }
+}
+
+Router::Vet refuse_lost_groups(const StoreConfig& config) {
+  return [config](Client& group) {
+    const std::uint32_t number = group.deed()->group;
+    if (number == 0 || !value_of(group, keys::kWhole).empty()) return;
+    Client first(config.of_group(0), kPatience);
+    require_whole(first, group, number);
+  };
 }
 
 void accept_as_whole(Client& first, Client& group, std::uint32_t number, Date restored_until) {
