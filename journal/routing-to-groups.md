@@ -59,6 +59,7 @@ hear of the emptied group before it hears of the emptied catalog.
 | With one listed group not started, nodes with the new file served nobody, as no group gets a deed until all answer | A group 0 with places and no deed goes on as the only one |
 | Group 0 was lost, and restored by the file from before the split. It took every place, beside groups with newer ones, and nobody announced those again | The others look at group 0 every second, and announce themselves. A restore of a split store's backup waits 5 s for that |
 | One save through the API, which gave no anchor, made a lost group "not empty", so it could not be restored | The API's saves need `whole` too |
+| `status` and the change of keys passed by a file that lacked groups, whatever their state | Both refuse such a file |
 | `records` left out a lost group's bills, and said nothing | Readers refuse such a group |
 
 ## Measured

@@ -55,6 +55,7 @@ def test_nodes_and_commands_follow_a_split_with_their_old_cluster_file(tmp_path)
         cluster.kvod(*watch, 8)
         shown = json.loads(kvod("subscriber", "show", 8, "--json", "--cluster", old_file).stdout)
         assert [position["title"] for position in shown["positions"]] == ["film"]
+        assert "lists only 1" in kvod("status", "--cluster", old_file, expect=1).stdout
         assert not any(key.startswith((b"viewing/", b"stop/blocked/"))
                        for key in cluster.stored_keys())
 

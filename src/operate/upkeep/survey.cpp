@@ -12,6 +12,7 @@
 #include "operate/upkeep/quality.h"
 #include "operate/upkeep/site_loss.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/etcd/announced_groups.h"
 #include "service/store/etcd/health.h"
 #include "service/store/etcd/router.h"
 #include "service/store/subscribers/whole_groups.h"
@@ -153,6 +154,16 @@ Json gather_sessions(const cluster::Cluster& cluster, const std::string& path,
     }
   }
   return {{"sessions", one_for_each_box(std::move(sessions))}, {"unanswered", unanswered}};
+}
+
+// A survey by such a file would say nothing of those groups' members.
+void require_every_group_listed(const store::StoreConfig& config) {
+  const std::size_t listed = config.count_groups();
+  store::Client first(config, 5 * store::kTimeToAnswer);
+  store::learn_groups(config, first);
+  if (config.count_groups() == listed) return;
+  throw Error("the store has {} groups, and the cluster file lists only {}: use the new file",
+              config.count_groups(), listed);
 }
 
 // Throws Error if some subscribers have no group.
@@ -305,6 +316,7 @@ Json survey_with_titles(const cluster::Cluster& cluster) {
   try {
     require_listed_recorders(cluster, found["nodes"]);
     const store::StoreConfig config = cluster::store_config(cluster);
+    require_every_group_listed(config);
     if (config.count_groups() > 1) {
       store::Client first(config, store::kTimeToAnswer);
       store::require_whole_groups(config, first);
@@ -381,6 +393,9 @@ KeyCensus take_key_census(const cluster::Cluster& cluster) {
     const std::string name = node.name.to_string();
     if (node.name.role == Role::kRelay || renewed.contains(name)) continue;
     (running.contains(name) ? census.behind : census.silent).push_back(name);
+  }
+  if (census.behind.empty() && census.silent.empty()) {
+    require_every_group_listed(cluster::store_config(cluster));
   }
   return census;
 }
