@@ -71,9 +71,17 @@ that the machine with most leaders is killed for 45 s.
 | Cores | Viewers | Saves a second | Their wait: median, p99, longest | The store's cores | Lost |
 |---|---|---|---|---|---|
 | 12, shared by all | 10,015 of 15,000 | 7,000 | 93, 485 and 2,204 ms | 4.3 | None |
+| 6 for the store, 6 for the rest; with later tuning | 6,000 | 9,600 | 109, 2,113 and 5,480 ms | 3.5 | None |
 
-That run was short of processors: nodes refused a third of the viewers, and it broke the promises of
-isolation once and of refusal eight times.
+Neither run kept every promise, and neither is of the size that was aimed at: 30,000 viewers and
+25,000 saves a second. In the first, nodes were short of processors and refused a third of the
+viewers. It broke isolation once and refusal eight times.
+
+In the second, the p99 was 315 to 346 ms in every 10 s, through the reboots too, but for the 10 s of
+the kill, when it was 4.4 s. Nodes and boxes then went from 3.8 of their six cores to 5.4, and **3,719
+pictures stalled** within 7 s. So a machine's death costs the nodes processor time at a bad moment.
+Whether that is the repeated saves, the new connections to five groups, or the directory that is read
+again was not profiled, and no run with one group was made beside it.
 
 ## Left as it is
 
