@@ -1,5 +1,7 @@
 #include "service/sharing/access/film.h"
 
+#include <ranges>
+
 #include "service/sharing/line_fit.h"
 
 namespace kvod::sharing {
@@ -80,6 +82,22 @@ BlockSet Film::held(Time now, Band band) const {
     blocks.insert(hold.present(timeline, now));
   }
   return blocks;
+}
+
+// A crowd's starts count on the same film, and each try walks all the holds. So a start adds only
+// what no hold keeps for it. A hold is never lengthened unless all its blocks are among the
+// start's, since some of the others may have left the buffer.
+void Film::hold_in_case(const BlockSet& blocks, Phase source, Phase leaves) {
+  BlockSet unheld = blocks;
+  for (Hold& hold : holds | std::views::reverse) {
+    if (unheld.empty()) return;
+    if (hold.arrives != source || !unheld.intersects(hold.blocks)) continue;
+    if (blocks.first_absent(hold.blocks.from) >= hold.blocks.until) {
+      hold.leaves = std::min(hold.leaves, leaves);
+    }
+    if (hold.leaves <= leaves) unheld.erase(hold.blocks);
+  }
+  for (const BlockRange run : unheld) holds.push_back(Hold::in_case(run, source, leaves));
 }
 
 // A buffer that overflows calls this for each block, so the holds that it misses are not rebuilt.

@@ -290,6 +290,8 @@ struct Film {
   // The play blocks that the node has now, or that are on their way from a server.
   // Of those, it may leave out any that no phase in `band` is passing now.
   BlockSet held(Time now, Band band = Band::all()) const;
+  // Keeps those blocks of that source, which must be held or granted, until `leaves` passes them.
+  void hold_in_case(const BlockSet& blocks, Phase source, Phase leaves);
   // They never came after all.
   void forget(const BlockSet& blocks);
   // A viewer has started, who takes those blocks of that source no later than the phase `reader`.

@@ -64,9 +64,7 @@ BlockIndex blocks_due(const Film& film, const Route& route, Time now) {
 // Until the title is next regrouped, this keeps the film that a start counts on.
 void hold_supply(Film& film, const Sources& sources, const Supply& supply, Phase picture) {
   for (const Draw& draw : supply) {
-    for (const BlockRange run : sources.sure(draw) - sources.kept()) {
-      film.holds.push_back(Hold::in_case(run, draw.phase, picture - kLead));
-    }
+    film.hold_in_case(sources.sure(draw) - sources.kept(), draw.phase, picture - kLead);
   }
 }
 
