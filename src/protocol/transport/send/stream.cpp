@@ -56,24 +56,17 @@ Stream::Stream(Time now, Surroundings& around, const Course& course, const Timel
       timeline_(timeline),
       head_(due_until(timeline, course.phase, now)) {}
 
-const Stream::Seat* Stream::seat_of(sharing::RiderId rider) const {
-  return std::ranges::lower_bound(rides_, rider, {}, &Seat::rider);
-}
-
 Stream::Ride& Stream::ride_of(sharing::RiderId rider) const {
-  const Seat* seat = seat_of(rider);
-  ensure(seat != rides_.end() && seat->rider == rider, "the rider is on the stream");
-  return *seat->ride;
+  const auto seat = rides_.find(rider);
+  ensure(seat != rides_.end(), "the rider is on the stream");
+  return *seat->second;
 }
 
 bool Stream::ride(Time now, Rider& rider, const BlockSet& blocks) {
   release_due(now);
-  const Seat* seat = seat_of(rider.id);
-  const bool is_new = seat == rides_.end() || seat->rider != rider.id;
-  if (is_new) {
-    seat = rides_.insert(seat, {rider.id, std::make_unique<Ride>(rider, around_.depot, course_)});
-  }
-  Ride& ride = *seat->ride;
+  const auto [seat, is_new] = rides_.try_emplace(rider.id);
+  if (is_new) seat->second = std::make_unique<Ride>(rider, around_.depot, course_);
+  Ride& ride = *seat->second;
   if (is_new) {
     ride.boarded_at = now;
     rider.rides.push_back(&ride.backlog);
@@ -113,7 +106,7 @@ void Stream::remove(Time now, sharing::RiderId rider) {
     payee_ = nullptr;
     leased_until_ = now;
   }
-  rides_.erase(seat_of(rider));
+  rides_.erase(rider);
 }
 
 void Stream::close(Time now) {
@@ -124,7 +117,7 @@ void Stream::close(Time now) {
 
 void Stream::prefetch() const {
   kvod::prefetch(&timeline_, sizeof timeline_);
-  if (!rides_.empty()) kvod::prefetch(rides_.front().ride.get(), sizeof(Ride));
+  if (!rides_.empty()) kvod::prefetch(rides_.begin()->second.get(), sizeof(Ride));
   around_.depot.source.prefetch(course_.name_of(head_));
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <absl/container/btree_map.h>
 
 #include <memory>
 #include <ranges>
@@ -83,11 +83,6 @@ class Stream : public Timer {
     bool hears_group(Time now) const;
   };
 
-  struct Seat {
-    sharing::RiderId rider;
-    std::unique_ptr<Ride> ride;
-  };
-
   struct Group : Receiver::Group {
     Group(Depot& depot, LaneIndex lane, const Course& course, Address its_address,
           double bytes_per_s);
@@ -96,10 +91,8 @@ class Stream : public Timer {
   };
 
   auto rides() const {
-    return rides_ | std::views::transform([](const Seat& seat) -> Ride& { return *seat.ride; });
+    return rides_ | std::views::transform([](const auto& seat) -> Ride& { return *seat.second; });
   }
-  // The rider's seat, or where that would stand.
-  const Seat* seat_of(sharing::RiderId rider) const;
   Ride& ride_of(sharing::RiderId rider) const;
   void set_wanted(Ride& ride, const BlockSet& blocks) const;
   BlockIndex next_wanted() const;
@@ -133,8 +126,8 @@ class Stream : public Timer {
   BlockIndex expected_until_ = 0;
   bool running_ = false;
   bool closed_ = false;
-  // In order of rider. A walk along an array fetches many rides at once, and a tree's only one.
-  absl::InlinedVector<Seat, 1> rides_;
+  // A whole crowd may board or leave in one turn, which in an array would take quadratic time.
+  absl::btree_map<sharing::RiderId, std::unique_ptr<Ride>> rides_;
   Time advanced_at_;
   Time again_{};  // as that advance said
   std::unique_ptr<Group> group_;
