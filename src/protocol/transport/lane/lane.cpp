@@ -59,7 +59,8 @@ void Lane::pass(Time now, LaneIndex lane, Message order) {
 
 void Lane::obey(Time /*now*/, order::AddReceiver& order) {
   Client& client =
-      clients_.try_emplace(order.id, hop_, outbox_, order.id, order.address, order.appetite)
+      clients_
+          .try_emplace(order.id, hop_, outbox_, parity_, order.id, order.address, order.appetite)
           .first->second;
   if (const ServiceGroupId group = order.appetite.service_group; group != ServiceGroupId{}) {
     client.receiver.service_group = &service_groups_.try_emplace(group, hop_).first->second;
@@ -297,7 +298,7 @@ Lane::Client* Lane::find_client(ReceiverId id) {
 PrivateFlow& Lane::flow_of(sharing::RiderId rider) {
   Client& client = clients_.at(hop_.receiver_of(rider));
   if (rider == hop_.first_rider_of(client.receiver.id)) return client.own;
-  return client.feeds.try_emplace(rider, hop_, outbox_, client.receiver).first->second;
+  return client.feeds.try_emplace(rider, hop_, outbox_, parity_, client.receiver).first->second;
 }
 
 GroupFlow* Lane::find_group(BacklogId id) {

@@ -36,8 +36,9 @@ class Lane {
 
  private:
   struct Client {
-    Client(const Hop& hop, Outbox& outbox, ReceiverId id, Address address, Appetite appetite)
-        : receiver(hop, id, address, appetite), own(hop, outbox, receiver) {}
+    Client(const Hop& hop, Outbox& outbox, ParityCache& parity, ReceiverId id, Address address,
+           Appetite appetite)
+        : receiver(hop, id, address, appetite), own(hop, outbox, parity, receiver) {}
 
     Recipient receiver;
     PrivateFlow own;  // of its first rider, which carries what it asks for too
@@ -103,6 +104,7 @@ class Lane {
   const Hop hop_;
   const LaneIndex index_;
   Outbox outbox_;
+  ParityCache parity_;
   Outlet outlet_;
   Scheduler scheduler_{outlet_};
   ParityLevel::Experience experience_{};

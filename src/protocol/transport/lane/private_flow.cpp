@@ -30,10 +30,11 @@ std::size_t starting_parity(wire::Shape shape, double loss) {
 
 }  // namespace
 
-PrivateFlow::PrivateFlow(const Hop& hop, Outbox& outbox, Recipient& receiver)
+PrivateFlow::PrivateFlow(const Hop& hop, Outbox& outbox, ParityCache& parity, Recipient& receiver)
     : Flow(receiver.address),
       hop_(hop),
       outbox_(outbox),
+      parity_(parity),
       receiver_(receiver),
       requests_(hop, receiver.title_rate, outbox),
       play_(hop),
@@ -212,7 +213,7 @@ Trains PrivateFlow::take(const Turn& turn) {
       starts_with_parity_ = !start_.is_slow && !turn.contended;
     }
     if (starts_with_parity_) {
-      film_->add_parity(starting_parity(film_->block().shape(), loss_));
+      film_->add_parity(starting_parity(film_->block().shape(), loss_), &parity_);
     }
   }
   Trains trains = request_ != nullptr ? requests_.cut(now, *request_, most) : cut_film(now, most);

@@ -36,7 +36,7 @@ struct Recipient {
 // use.
 class PrivateFlow final : public Flow {
  public:
-  PrivateFlow(const Hop& hop, Outbox& outbox, Recipient& receiver);
+  PrivateFlow(const Hop& hop, Outbox& outbox, ParityCache& parity, Recipient& receiver);
 
   void attach(Backlog& backlog) { backlogs_.push_back(&backlog); }
   void detach(Backlog& backlog);
@@ -64,6 +64,7 @@ class PrivateFlow final : public Flow {
 
   const Hop& hop_;
   Outbox& outbox_;
+  ParityCache& parity_;
   Recipient& receiver_;
   absl::InlinedVector<Backlog*, 3> backlogs_;
   Requests requests_;

@@ -28,7 +28,10 @@ Trains Shipment::cut(std::size_t most) {
     sent_ = own_until;
   }
   if (sent_ < until) {
-    if (!parity_) parity_ = make_parity(*block_, 0, parity_count_);
+    if (!parity_) {
+      parity_ = cache_ != nullptr ? cache_->parity_of(block_, parity_count_)
+                                  : make_parity(*block_, 0, parity_count_);
+    }
     trains.push_back(run_of(parity_, wire::Purpose::kParity, sent_ - own(), until - sent_));
     sent_ = until;
   }

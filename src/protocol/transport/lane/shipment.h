@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/transport/lane/flow.h"
+#include "protocol/transport/lane/parity_cache.h"
 #include "protocol/transport/partial_block.h"
 
 namespace kvod::transport {
@@ -13,7 +14,10 @@ class Shipment {
 
   // Only these of its own packets, unless there are none.
   void select(const PacketList& packets) { packets_ = packets; }
-  void add_parity(std::size_t packets) { parity_count_ = packets; }
+  void add_parity(std::size_t packets, ParityCache* cache = nullptr) {
+    parity_count_ = packets;
+    cache_ = cache;
+  }
   Trains cut(std::size_t most);
 
   const wire::Block& block() const { return *block_; }
@@ -28,6 +32,7 @@ class Shipment {
   wire::Purpose purpose_;
   PacketList packets_;
   std::size_t parity_count_ = 0;
+  ParityCache* cache_ = nullptr;
   wire::BlockRef parity_;  // made when its turn comes
   std::size_t sent_ = 0;
 };
