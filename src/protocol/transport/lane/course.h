@@ -33,7 +33,8 @@ struct Course {
   // No picture stalls for so long, so it has gone on in a gap.
   bool is_too_late(Time now, BlockIndex block, std::optional<Phase> picture) const {
     constexpr Duration kLongestStall = std::chrono::milliseconds(2500);
-    return picture && shown_at(block, picture) < now - kLongestStall;
+    // A stream that runs behind the picture is for the next one.
+    return picture && phase > *picture && shown_at(block, picture) < now - kLongestStall;
   }
 };
 

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <memory>
 #include <vector>
 
 #include "base/core/error.h"
@@ -23,6 +24,9 @@ namespace kvod::sharing {
 
 // Phases that differ by less may be one phase, read from two clocks.
 inline constexpr Seconds kJitter = 0.1;
+
+// A box must have joined a group before the first block that it is to have from it.
+inline constexpr Duration kJoinMargin = std::chrono::milliseconds(300);
 
 // So much of a box's room is worth using for any stream or patch.
 inline constexpr Seconds kAlwaysUsefulRoom = 45;
@@ -65,6 +69,16 @@ struct Ride {
 };
 using Route = absl::InlinedVector<Ride, 2>;
 
+// What shared starts bring a box that has asked to play from `frame`, before that is granted.
+struct SharedLead {
+  FrameIndex frame = 0;
+  Route rides;   // hindmost first
+  Time sent_at;  // by when the picture can begin
+
+  // The film is needed as if for this picture.
+  Phase picture() const { return rides.front().phase - kLead; }
+};
+
 // A control that has not been granted yet.
 struct Request {
   Command command;
@@ -77,6 +91,7 @@ struct Request {
   int asks = 0;           // since it last waited
   bool delayed = false;
   bool crowded_out = false;
+  bool is_in_line = false;           // for its service group's starts; see SharedStarts
   bool has_room_on_servers = false;  // they keep it for this screen, from other newcomers
   bool lacks_server = false;         // when it last waited
   std::optional<WaitCause> cause;    // that its last try met; absent if it was only not its turn
@@ -133,6 +148,8 @@ struct Viewer {
   Cost cost;
   std::optional<Request> request;
   std::optional<Deferred> deferred;  // only beside a request that restores its picture
+  std::unique_ptr<SharedLead> lead;  // only beside a request
+  Time stays_level_until{};          // it rides one stream, since its line has no room for more
   std::optional<bool> leads;         // the planner's advice
   std::optional<Time> split_at;      // when it last resumed, until it has merged or failed to
   std::optional<Time> orphaned_at;   // when the stream that it follows lost its leader
@@ -145,6 +162,7 @@ struct Viewer {
   Seconds may_have_stood = 0;  // with its node, since its box last said where its picture is
 
   bool plays() const { return mode == Mode::kPlay; }
+  bool awaits_lead(Time now) const { return lead && now < lead->sent_at; }
   Seconds position(Time now) const { return picture.position_at(plays() ? now : since); }
   Phase need() const { return picture + kLead; }
   // How far ahead of its picture the box can take film.

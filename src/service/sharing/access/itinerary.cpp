@@ -5,8 +5,6 @@
 namespace kvod::sharing {
 namespace {
 
-// A box must have joined a group before the first block that it is to have from it.
-constexpr Duration kJoinMargin = std::chrono::milliseconds(300);
 constexpr std::size_t kMostRidesAhead = 6;
 constexpr int kMostPieces = 8;
 constexpr double kGainPerCut = 0.05;  // as a share of the box's room

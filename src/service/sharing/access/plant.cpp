@@ -138,15 +138,18 @@ void Plant::book(const Viewer& viewer, const Route& route, const Timetable& time
   }
 }
 
+StreamId Plant::open_stream(const Film& film, Phase phase, Time now) {
+  last_id_ = StreamId{std::max(1U, raw(last_id_) + 1)};
+  transport_.open(now, last_id_, film.id, Track::kPlay, phase);
+  return last_id_;
+}
+
 void Plant::board(Viewer& viewer, Route route, Time now) {
   Film& film = *viewer.film;
   const RiderId rider = rider_of(viewer.id);
   for (Ride& ride : route) {
     VirtualStream& stream = film.streams[film.stream_index(ride.phase, viewer)];
-    if (stream.id == StreamId{}) {
-      stream.id = last_id_ = StreamId{std::max(1U, raw(last_id_) + 1)};
-      transport_.open(now, stream.id, film.id, Track::kPlay, stream.phase);
-    }
+    if (stream.id == StreamId{}) stream.id = open_stream(film, stream.phase, now);
     ride.stream = stream.id;
     const auto* const old = std::ranges::find(viewer.route, ride.stream, &Ride::stream);
     if (old == viewer.route.end() || old->blocks != ride.blocks) {

@@ -19,6 +19,7 @@ class Plant {
   void book(Film& film, const Timetable& timetable, Time now);
   // The same, but only for the streams of this route of one viewer.
   void book(const Viewer& viewer, const Route& route, const Timetable& timetable, Time now);
+  StreamId open_stream(const Film& film, Phase phase, Time now);
   // Starts a route that has been booked, and ends the viewer's last.
   void board(Viewer& viewer, Route route, Time now);
   // Whether one of the title's viewers needs its stream to itself, as its backlog has no other

@@ -37,8 +37,10 @@ constexpr double kPausedFade = 0.6;
 constexpr double kPrefetchesPerWorth = 8;
 
 // A box that kept film far ahead through a rewind has that much less room.
-Phase room_of(const Viewer& viewer, Time now) {
+Phase room_of(const Viewer& viewer, Pass& pass) {
   const Film& film = *viewer.film;
+  const Time now = pass.now;
+  if (pass.waits_until(viewer.stays_level_until)) return viewer.need() + kLevel;
   const Phase room = viewer.picture + viewer.room();
   const BlockRange beyond = film.coming(room + kLevel, now);
   const BlockIndex kept = beyond.size() - (viewer.lacking & beyond).size();
@@ -202,7 +204,7 @@ void Regrouper::supply_players(Pass& pass) {
         companion ? share(pass, pass.passengers.back(), *viewer) : supply_of(pass, *viewer);
     pass.passengers.push_back({.viewer = viewer,
                                .need = viewer->need(),
-                               .room = room_of(*viewer, pass.now),
+                               .room = room_of(*viewer, pass),
                                .lacking = viewer->lacking,
                                .supply = std::move(supply),
                                .companion = companion});
@@ -331,9 +333,10 @@ void Regrouper::supply_others(Pass& pass) {
   const Film& film = pass.film;
   for (Viewer* viewer : film.viewers) {
     const auto& request = viewer->request;
-    if (request && request->state == Request::State::kAsking &&
+    if (request && (request->state == Request::State::kAsking || viewer->awaits_lead(pass.now)) &&
         request->command.mode == Mode::kPlay) {
       auto [picture, lacking] = start_of(*viewer, pass.now);
+      if (viewer->lead) picture = std::min(picture, viewer->lead->picture());
       Reader reader = reader_of(*viewer, picture, std::move(lacking), pass.now);
       reader.join_nothing();
       Supply supply = pass.sources.choose(reader);

@@ -185,7 +185,7 @@ bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time no
     viewer.film->asking.push_back(&viewer);
   } else {
     wait(viewer, outcome, turned_away && denial->met_full_server, now);
-    return false;
+    return outcome == Outcome::kSharing;
   }
   return true;
 }
@@ -232,7 +232,12 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
     }
   }
   const Key key = key_of(viewer);
-  if (awaits_group) {
+  if (outcome == Outcome::kSharing) {
+    for (FirstByGroup* firsts : {&first_for_group_, &first_to_start_in_group_}) {
+      const auto first = firsts->find(viewer.box.service_group);
+      if (first != firsts->end() && first->second == key) firsts->erase(first);
+    }
+  } else if (awaits_group) {
     const auto line_up = [&](FirstByGroup& firsts) {
       if (is_first_in_group(viewer, firsts)) firsts[viewer.box.service_group] = key;
     };
@@ -291,7 +296,8 @@ bool RequestQueue::step(Round& round, Time now) {
     return false;
   }
   round.at = next->first;
-  if (sat_out_ && next->second->request->lacks_server) return true;
+  const Viewer& viewer = *next->second;
+  if ((sat_out_ && viewer.request->lacks_server) || viewer.awaits_lead(now)) return true;
   if (attempt(*next->second, {}, now) || ++round.failures < kFailuresInARound) return true;
   if (!round.at_head) {
     resume_from_ = round.at;

@@ -67,11 +67,17 @@ Rate ServiceGroupLedger::room_to_come_back(const Viewer& viewer) {
 }
 
 void ServiceGroupLedger::advance(Time now) {
-  absl::erase_if(starts_, [&](const auto& start) {
+  const auto ends = [&](const auto& start) {
     if (now < start.second.until) return false;
     starting_.count(start.second.rate, -1);
     return true;
-  });
+  };
+  absl::erase_if(starts_, ends);
+  absl::erase_if(shared_starts_, ends);
+}
+
+void ServiceGroupLedger::set_shared_start(StreamId stream, capacity::Start start) {
+  if (shared_starts_.insert_or_assign(stream, start).second) starting_.count(start.rate, 1);
 }
 
 void ServiceGroupLedger::set_start(ViewerId viewer, StartIs kind,

@@ -32,6 +32,7 @@ class ServiceGroupLedger {
   // A viewer has one start at a time. One that it has been promised is held beside that.
   enum class StartIs : std::uint8_t { kRunning, kPromised };
   void set_start(ViewerId viewer, StartIs kind, std::optional<capacity::Start> start);
+  void set_shared_start(StreamId stream, capacity::Start start);
   void advance(Time now);
 
   // The film that is owed to viewers who have no start to bring it.
@@ -52,6 +53,7 @@ class ServiceGroupLedger {
   capacity::Total crowd_streams_;  // one for each crowd of two or more
   capacity::Total guests_;
   absl::btree_map<std::pair<ViewerId, StartIs>, capacity::Start> starts_;
+  absl::btree_map<StreamId, capacity::Start> shared_starts_;
   capacity::Total starting_;
 };
 

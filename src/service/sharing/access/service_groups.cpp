@@ -111,14 +111,18 @@ Rate ServiceGroups::free_for_repair(const Viewer& viewer) {
   return group.account.slack(share_of(group), Priority::kControl);
 }
 
+Rate ServiceGroups::for_starts(const Viewer& viewer) {
+  const Group& group = group_of(viewer);
+  return (1 - kAlwaysSpare) * group.account.spare(share_of(group));
+}
+
 std::optional<capacity::StartRate> ServiceGroups::fit_start(const Viewer& viewer,
                                                             capacity::StartRate rate, Time now) {
   if (viewer.box.service_group == nullptr) return rate;
   Group& group = group_of(viewer);
   group.ledger.advance(now);
   const Rate starting = group.ledger.starting();
-  Rate room =
-      (1 - kAlwaysSpare) * group.account.spare(share_of(group)) - starting - group.catching_up;
+  Rate room = for_starts(viewer) - starting - group.catching_up;
   if (room < rate.least && starting > Rate{}) return std::nullopt;
   // A failure's viewer cannot wait for a turn, which its dead node may hold.
   if (room < rate.least && !viewer.restores_film()) {
@@ -150,6 +154,19 @@ void ServiceGroups::add_start(const Viewer& viewer, capacity::Start start, Time 
   if (viewer.box.service_group == nullptr) return;
   Group& group = group_of(viewer);
   group.ledger.set_start(viewer.id, StartIs::kRunning, start);
+  limit_spare(group, now);
+}
+
+bool ServiceGroups::fits_shared_start(const Viewer& viewer, Rate rate, Time now) {
+  Group& group = group_of(viewer);
+  group.ledger.advance(now);
+  return group.ledger.starting() + rate <= group.account.spare(share_of(group));
+}
+
+void ServiceGroups::add_shared_start(const Viewer& viewer, StreamId stream, capacity::Start start,
+                                     Time now) {
+  Group& group = group_of(viewer);
+  group.ledger.set_shared_start(stream, start);
   limit_spare(group, now);
 }
 

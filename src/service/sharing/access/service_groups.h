@@ -37,6 +37,8 @@ class ServiceGroups {
   // What the viewer's lease for repair may still rise by.
   Rate free_for_repair(const Viewer& viewer);
 
+  // What this node's starts may take together of the viewer's group.
+  Rate for_starts(const Viewer& viewer);
   // The start, as far as the group has room for it now. None if it must wait for others to end.
   std::optional<capacity::StartRate> fit_start(const Viewer& viewer, capacity::StartRate rate,
                                                Time now);
@@ -45,6 +47,11 @@ class ServiceGroups {
   bool peer_goes_first(const Viewer& viewer, Need need, Time now);
   void note_wait(const Viewer& viewer, Need need, Time now);
   void add_start(const Viewer& viewer, capacity::Start start, Time now);
+  // A shared start may take what others leave to boxes that are owed film, since it spares them
+  // many.
+  bool fits_shared_start(const Viewer& viewer, Rate rate, Time now);
+  // Of the viewer's group. It counts once, however often it is added.
+  void add_shared_start(const Viewer& viewer, StreamId stream, capacity::Start start, Time now);
   // Keeps a start for a viewer who is asking a server, so that no later request takes it meanwhile.
   void promise_start(const Viewer& viewer, capacity::StartRate rate, Time now);
   void end_promise(const Viewer& viewer);

@@ -7,7 +7,7 @@ namespace kvod::sharing {
 namespace {
 
 // A subscription must reach the server before its stream passes the first block.
-constexpr Duration kJoinMargin = std::chrono::milliseconds(150);
+constexpr Duration kSubscribeMargin = std::chrono::milliseconds(150);
 // Undoing a merge wastes what it has gathered, so it takes a clearly better bargain.
 constexpr double kOverReach = 1.2;
 // Each piece of a leader's stream becomes one of all its followers' feeds, so short ones multiply.
@@ -64,7 +64,7 @@ Sources::Sources(const Film& film, Seconds affordable, Time now) : Sources(film,
     Source& source = index >= 0
                          ? sources_[index]
                          : sources_.emplace_back(Source{offer.phase, offer.server, offer.stream});
-    source.offered = offer.blocks & film.coming(source.phase, now + kJoinMargin);
+    source.offered = offer.blocks & film.coming(source.phase, now + kSubscribeMargin);
     if (index >= 0) source.offered.insert(offer.blocks & source.subscribed);
   }
   // Offers come in order of phase.

@@ -9,6 +9,10 @@ namespace {
 
 using Outcome = Starter::Outcome;
 
+// A shared start, and the node that a box has left, still count on its line for so long. A crowd
+// that merged sooner could join no more groups, and each of its boxes would need copies.
+constexpr Duration kLineIsCrowdedFor = std::chrono::seconds(3);
+
 // The lease on a server that the viewer's next control would free.
 FeedId own_feed(const Viewer& viewer, Time now) {
   const Film& film = *viewer.film;
@@ -97,6 +101,12 @@ bool is_hurried(const Viewer& viewer, Time now) {
 
 bool is_hurried_at_servers(const Viewer& viewer, Time now) {
   return viewer.restores_film() || has_waited_at(2, *viewer.request, now);
+}
+
+// One whose turn has come may too, or unicast starts would take all room as it came free.
+bool may_share_a_start(std::optional<Outcome> obstacle) {
+  return !obstacle || obstacle == Outcome::kNoStart || obstacle == Outcome::kNoStartInGroup ||
+         obstacle == Outcome::kGroupBusy;
 }
 
 }  // namespace
@@ -283,8 +293,17 @@ Outcome Starter::attempt(Viewer& viewer, Terms terms, Time now) {
   plant_.service_groups().end_promise(viewer);
   viewer.request->awaits.clear();
   viewer.settle(now);
-  return viewer.request->command.mode == Mode::kPlay ? play(viewer, terms, now)
-                                                     : stand(viewer, terms, now);
+  Command& command = viewer.request->command;
+  // A later command keeps the lead only if it asks for the same.
+  const bool plays_afresh = command.mode == Mode::kPlay && !viewer.request->plays_on;
+  if (viewer.lead && (!plays_afresh || command.frame != viewer.lead->frame)) {
+    shared_starts_.alight(viewer, now);
+  }
+  if (viewer.awaits_lead(now)) return Outcome::kSharing;
+  if (viewer.lead) {
+    for (const Ride& ride : viewer.lead->rides) command.in_hand.insert(ride.blocks);
+  }
+  return command.mode == Mode::kPlay ? play(viewer, terms, now) : stand(viewer, terms, now);
 }
 
 Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
@@ -301,7 +320,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   // Boxes flee from one strained node of a hub to the next, so there every backlog needs a start.
   const bool hurried = is_hurried(viewer, now) && (plant_.is_alone() || !plant_.is_strained());
   const bool keeps_more = request.command.in_hand.intersects(in_reach);
-  const bool stays_level = keeps_more || plant_.is_catching_up(film);
+  const bool stays_level = keeps_more || viewer.lead || plant_.is_catching_up(film);
   Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
@@ -315,18 +334,31 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       const bool alone = begins_alone(passenger, trial.timetable, now);
       rate = Backlog{film.rate, viewer.box.line, alone, hurried}.start();
     }
-    if (const auto obstacle = trial.book(Mode::kPlay, picture, rate, terms)) return *obstacle;
-    rise = trial.rise();
-    hold_supply(film, sources, passenger.supply, picture);
+    const std::optional<Outcome> obstacle = trial.book(Mode::kPlay, picture, rate, terms);
+    std::optional<SharedLead> lead;
+    if (rate && may_share_a_start(obstacle)) {
+      lead = shared_starts_.offer(viewer, passenger.lacking, now);
+    }
+    if (obstacle && !lead) return *obstacle;
+    if (lead) rate.reset();
+    rise = lead ? Rate{} : trial.rise();
+    hold_supply(film, sources, passenger.supply, lead ? lead->picture() : picture);
 
     if (sources.is_granted(passenger.supply)) {
+      if (lead) {
+        shared_starts_.board(viewer, *std::move(lead), now);
+        return Outcome::kSharing;
+      }
       trial.keep();
       Streams& transport = plant_.transport();
       const RiderId rider = rider_of(viewer.id);
-      if (viewer.shows && !request.command.renews) transport.finish_showing(now, rider);
-      transport.drop(now, rider);
+      // The end of a shared lead is still to be sent.
+      if (!viewer.lead) {
+        if (viewer.shows && !request.command.renews) transport.finish_showing(now, rider);
+        transport.drop(now, rider);
+        viewer.route.clear();
+      }
       transport.show(rider, picture);
-      viewer.route.clear();
       plant_.board(viewer, passenger.route, now);
       note_reading(film, passenger);
       if (rate) {
@@ -343,6 +375,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       if (lands) keeper_.land(film, reader.lacking.hull().from, now);
       viewer.lacking = std::move(passenger.lacking);
       viewer.split_at = now;
+      viewer.stays_level_until = viewer.lead ? now + kLineIsCrowdedFor : Time{};
       std::erase(film.catching_up, viewer.id);
       if (hurried && !rate) film.catching_up.push_back(viewer.id);
       conclude(viewer, Mode::kPlay, picture, now);
@@ -432,6 +465,7 @@ void Starter::conclude(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.may_gain = kMayGain;
   viewer.may_have_stood = 0;
   viewer.shows = false;
+  viewer.lead.reset();
   viewer.leads.reset();
   set_course(viewer, mode, picture, now);
   plant_.transport().lease_asks(now, rider_of(viewer.id), viewer.asks.rate());
@@ -455,6 +489,7 @@ void Starter::set_course(Viewer& viewer, Mode mode, Phase picture, Time now) {
 }
 
 void Starter::stop(Viewer& viewer, Time now) {
+  shared_starts_.alight(viewer, now);
   plant_.alight(viewer, now);
   viewer.asks = {};
   viewer.split_at.reset();

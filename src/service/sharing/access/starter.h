@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/sharing/access/regrouper.h"
+#include "service/sharing/access/shared_starts.h"
 
 namespace kvod::sharing {
 
@@ -11,6 +12,7 @@ class Starter {
   enum class Outcome : std::uint8_t {
     kGranted,
     kAsking,     // a server has yet to answer
+    kSharing,    // a shared start is bringing its lead
     kNoRoom,     // on the plant
     kNoStart,    // the plant has room, once those who have just started have their leads
     kNotYet,     // it has room, but takes no more of the hub's until its peers have heard
@@ -29,9 +31,10 @@ class Starter {
     bool may_start_in_group = true;  // or one does, but for lasting room
   };
 
-  Starter(Plant& plant, Servers& servers, Feeds& feeds, Keeper& keeper, const BufferPrice& price,
-          const Regrouper& regrouper, const Work& work)
+  Starter(Plant& plant, SharedStarts& shared_starts, Servers& servers, Feeds& feeds, Keeper& keeper,
+          const BufferPrice& price, const Regrouper& regrouper, const Work& work)
       : plant_(plant),
+        shared_starts_(shared_starts),
         servers_(servers),
         feeds_(feeds),
         keeper_(keeper),
@@ -54,6 +57,7 @@ class Starter {
   void conclude(Viewer& viewer, Mode mode, Phase picture, Time now);
 
   Plant& plant_;
+  SharedStarts& shared_starts_;
   Servers& servers_;
   Feeds& feeds_;
   Keeper& keeper_;

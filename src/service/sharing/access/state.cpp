@@ -26,12 +26,13 @@ AccessPolicy::State::State(AccessLimits limits, Streams& streams, AccessEffects&
     : limits_(std::move(limits)),
       effects_(effects),
       plant_(limits_, streams),
+      shared_starts_(plant_),
       servers_(effects),
       feeds_(servers_, effects),
       price_(limits_),
       keeper_(limits_, price_, servers_, feeds_),
       regrouper_(plant_, servers_, feeds_, keeper_, price_, memory_, work_),
-      starter_(plant_, servers_, feeds_, keeper_, price_, regrouper_, work_),
+      starter_(plant_, shared_starts_, servers_, feeds_, keeper_, price_, regrouper_, work_),
       requests_(limits_, plant_, starter_, servers_, feeds_, work_),
       guests_(requests_),
       agenda_(limits_),
@@ -459,6 +460,7 @@ void AccessPolicy::State::begin(Time now) {
   work_.begin_turn();
   plant_.budget().advance(now);
   plant_.account().advance(now);
+  shared_starts_.advance(now);
   if (now >= plant_.hub().deadline()) {
     Occupancy own = plant_.hub().review(plant_.occupancy(), now);
     plant_.keep_room();
@@ -523,7 +525,7 @@ Time AccessPolicy::State::deadline() const {
   const Time busy =
       std::min({agenda_.next(), guests_.deadline(), requests_.deadline(), price_.deadline()});
   return std::min({plant_.hub().deadline(), plant_.service_groups().deadline(),
-                   plant_.account().claim_deadline(),
+                   plant_.account().claim_deadline(), shared_starts_.deadline(),
                    films_.empty() && !servers_.keep_room_for_the_absent() ? kNever : busy});
 }
 

@@ -61,6 +61,7 @@ class AccessPolicy::State {
   AccessEffects& effects_;
   Work work_;
   Plant plant_;
+  SharedStarts shared_starts_;
   Servers servers_;
   Feeds feeds_;
   MemoryCalendar memory_;
