@@ -417,6 +417,51 @@ TEST(Landing, AGuestPinsNoFilmThatItHasBeenSentThoughRegroupingIsPutOff) {
   EXPECT_LE(rings[0].held.size(), 2);
 }
 
+// Whether the last of many guests is soon fed the place that it jumps to as it lands.
+bool jumps_at_once(double server_streams, double node_streams) {
+  constexpr int kGuests = 500;
+  Region region(server_streams,
+                {.streams = from_streams(node_streams), .synch_buffer = from_stream_seconds(9000)});
+  for (int guest = 1; guest < kGuests; ++guest) {
+    region.press(0, guest, Mode::kPause, 800, 4, Standing::kAdmitted);
+  }
+  region.press(0, kGuests, Mode::kPlay, 100, 8, Standing::kAdmitted);
+  region.press(0, kGuests, Mode::kPlay, 500);
+  const BlockSet& received = region.nodes[0].watchers.at(ViewerId{kGuests}).received;
+  region.run(2 * Region::kTick);
+  const bool at_once = received.contains(kFilm.timeline.block_from(501));
+  region.run(1s);
+  EXPECT_TRUE(received.contains(kFilm.timeline.block_from(501)));
+  return at_once;
+}
+
+TEST(Landing, AGuestsControlWaitsForOtherGuestsOnlyWhereRoomIsShort) {
+  EXPECT_TRUE(jumps_at_once(1000, 1000));
+  EXPECT_FALSE(jumps_at_once(50, 1000));
+  EXPECT_FALSE(jumps_at_once(1000, 50));
+}
+
+// Of so many who jump at once on a node whose sender owes film, those who are granted soon.
+std::ptrdiff_t jumps_beside_owed_film(double node_streams, int viewers) {
+  Region region(2000,
+                {.streams = from_streams(node_streams), .synch_buffer = from_stream_seconds(9000)});
+  Region::Node& node = region.nodes[0];
+  for (int viewer = 1; viewer <= viewers; ++viewer) region.press(0, viewer, Mode::kPlay, 100);
+  region.run(5s);
+  node.plant.owes = true;
+  for (int viewer = 1; viewer <= viewers; ++viewer) region.press(0, viewer, Mode::kPlay, 500);
+  region.run(200ms);
+  return std::ranges::count_if(node.watchers, [&](const auto& each) {
+    return each.second.picture.value_or(Phase{}).position_at(region.now) > 400;
+  });
+}
+
+TEST(Landing, StartsLeaveMostOfTheSpareToFilmThatIsOwed) {
+  EXPECT_EQ(jumps_beside_owed_film(50, 5), 0);
+  EXPECT_EQ(jumps_beside_owed_film(1000, 5), 5);
+  EXPECT_LT(jumps_beside_owed_film(1000, 100), 20);
+}
+
 TEST(Turns, ACrowdThatIsAnsweredAtOnceIsGrantedOverSeveral) {
   constexpr int kCrowd = 3000;
   Region region(100, {.streams = from_streams(20'000), .synch_buffer = from_stream_seconds(2000)});

@@ -72,9 +72,10 @@ class Streams {
   // The film that has fallen due and is still to be sent to the rider, if that is more than the
   // newest block.
   virtual ByteCount backlog(RiderId /*rider*/) const { return {}; }
-  // Starts have cost more than they leased, and the link has yet to make that good. Another start
-  // would take the spare capacity that does so.
+  // Leased film is waiting for the link, and another start would go before it.
   virtual bool is_behind(Time /*now*/) const { return false; }
+  // Film that has outlasted its lease is waiting for the spare capacity that starts leave.
+  virtual bool owes_film() const { return false; }
 };
 
 }  // namespace kvod::sharing

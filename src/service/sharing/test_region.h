@@ -40,6 +40,7 @@ class Record : public Streams {
     ++tries;
     return false;
   }
+  bool owes_film() const override { return owes; }
 
   void advance(Time now) {
     for (auto& [id, stream] : streams_) send(now, stream);
@@ -53,6 +54,7 @@ class Record : public Streams {
   }
 
   std::function<void(RiderId, const BlockSet&)> sent;
+  bool owes = false;
   mutable int tries = 0;  // at booking a start, each of which asks whether the sender is behind
 
  private:

@@ -161,8 +161,13 @@ bool LaneSet::is_short_of_spare(Time now) const {
 
 bool LaneSet::is_behind(Time now) const {
   return std::ranges::any_of(figures_, [now](const Figures& lane) {
-    return lane.pressure.owed_waits || lane.pressure.oldest_lease < now - kLongWait;
+    return lane.pressure.oldest_lease < now - kLongWait;
   });
+}
+
+bool LaneSet::owes_film() const {
+  return std::ranges::any_of(figures_,
+                             [](const Figures& lane) { return lane.pressure.owed_waits; });
 }
 
 Duration LaneSet::lateness(Time now) const {

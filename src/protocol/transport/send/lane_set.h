@@ -46,6 +46,7 @@ class LaneSet {
   bool is_short_of_spare(Time now) const;
   // The link is full, and film that is owed or leased is kept waiting.
   bool is_behind(Time now) const;
+  bool owes_film() const;
   // Of the thread that is latest.
   Duration lateness(Time now) const;
 

@@ -89,6 +89,14 @@ bool Plant::has_time_to_start() const {
          limits_.processors;
 }
 
+// While guests land, some film is always owed. Starts may go on if they leave it most of the spare.
+bool Plant::is_behind(Time now) const {
+  constexpr double kForStarts = 0.1;
+  const Rate spare = budget_.streams() - budget_.reserved();
+  return transport_.is_behind(now) ||
+         (transport_.owes_film() && (budget_.starting() + kUsualLine > kForStarts * spare));
+}
+
 bool Plant::can_shed_excess() const {
   return is_short_of_time() &&
          limits_.impairment > std::max(Rate{}, -budget_.free_for(Priority::kFailover));

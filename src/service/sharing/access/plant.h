@@ -65,7 +65,8 @@ class Plant {
   bool has_time_to_start() const;
   // It has given up more streams than it is now over its limit, so its budget holds until it sheds.
   bool can_shed_excess() const;
-  bool is_behind(Time now) const { return transport_.is_behind(now); }
+  // Whether a start would take what the sender needs for film that it is behind with.
+  bool is_behind(Time now) const;
   // As if every peer were full.
   Rate free_in_fair_share(Priority priority) const;
 

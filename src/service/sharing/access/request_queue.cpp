@@ -21,6 +21,8 @@ constexpr Duration kGuestsSettleIn = 1500ms;
 constexpr Duration kTimeToComeBack = 3500ms;
 // A crowd that lands together finds the plant full only until its first stream has been granted.
 constexpr Duration kCrowdedOutAfter = 150ms;
+// More than a landing's controls take before the servers next say what they have to spare.
+constexpr double kAmpleViewers = 100;
 
 }  // namespace
 
@@ -28,9 +30,20 @@ RequestQueue::Key RequestQueue::key_of(const Viewer& viewer) {
   return {viewer.request->priority, !viewer.request->still, viewer.request->turn, viewer.id};
 }
 
+// A guest who has pressed a key then takes nothing from those who have yet to land, and so waits
+// for none of them.
+bool RequestQueue::has_ample_room(const Viewer& viewer) const {
+  const Film& film = *viewer.film;
+  const Rate ample = kAmpleViewers * film.rate;
+  return viewer.box.service_group == nullptr && !limits_.short_of_time &&
+         plant_.budget().free_for(Priority::kControl) >= ample &&
+         (!film.needs_servers() || servers_.spare(film) >= ample);
+}
+
 void RequestQueue::add(Viewer& viewer, Request request, Time now) {
   if (viewer.request && viewer.request->restores_picture() && request.can_wait()) {
     viewer.deferred = {request.command, viewer.deferred ? viewer.deferred->turn : request.turn};
+    if (viewer.request->state == State::kNew && has_ample_room(viewer)) attempt(viewer, {}, now);
     return;
   }
   if (viewer.request) {
@@ -178,7 +191,9 @@ bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time no
     viewer.request.reset();
     results_.push_back({viewer.id, Result::Kind::kGranted});
     if (const auto control = std::exchange(viewer.deferred, std::nullopt)) {
-      hold(viewer, {.command = control->command, .since = now, .turn = control->turn}, now);
+      Request next{.command = control->command, .since = now, .turn = control->turn};
+      has_ample_room(viewer) ? add(viewer, std::move(next), now)
+                             : hold(viewer, std::move(next), now);
     }
   } else if (outcome == Outcome::kAsking) {
     request.state = State::kAsking;

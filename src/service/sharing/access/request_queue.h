@@ -77,6 +77,7 @@ class RequestQueue {
 
   static Key key_of(const Viewer& viewer);
 
+  bool has_ample_room(const Viewer& viewer) const;
   bool attempt(Viewer& viewer, std::optional<Denial> denial, Time now);
   void count_wait(Request& request, Time now);
   void retry_answered(Time now);
