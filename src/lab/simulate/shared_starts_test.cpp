@@ -1,5 +1,6 @@
 // A street that shares one film, and whose boxes all need a start at once.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "lab/simulate/simulate.h"
@@ -15,6 +16,10 @@ cluster = { servers = 3, access_nodes = 2, server_streams = 600, access_streams 
 catalog = { titles = 1, length_s = 3000, bitrate_kbps = 200 }
 network = { plant = { loss = 0.01 } }
 audience = [{ name = "street", viewers = 300, service_group = 0, arrive_s = [0, 20], start = "together" }]
+)";
+
+constexpr std::string_view kReboot = R"(
+event = [{ at_s = 30, over_s = 4.5, audience = "street", viewers = 300, control = { kind = "reboot" } }]
 )";
 
 constexpr std::string_view kJump = R"(
@@ -38,11 +43,7 @@ class SharedStarts : public testing::TestWithParam<int> {
   }
 };
 
-TEST_P(SharedStarts, BringAStreetBackFromAPowerCut) {
-  const Tally tally = play(
-      R"(event = [{ at_s = 30, over_s = 4.5, audience = "street", viewers = 300, control = { kind = "reboot" } }])");
-  EXPECT_LT(tally.start_ms.max, 5000);
-}
+TEST_P(SharedStarts, BringAStreetBackFromAPowerCut) { EXPECT_LT(play(kReboot).start_ms.max, 5000); }
 
 TEST_P(SharedStarts, BringAStreetBackWhenItsHubReturns) {
   const std::string kind = GetParam() % 2 == 0 ? "kill" : "cut";
@@ -69,6 +70,18 @@ TEST_P(SharedStarts, AreNotUsedWhileUnicastOnesAreQuicker) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SharedStarts, testing::Range(1, 5));
+
+// An open bug: each node needs streams of its own, at every second of phase.
+TEST(SharedStartsOfFourNodes, ExpectedToFailBringAStreetBackFromAPowerCut) {
+  const Scratch scratch;
+  const Report report =
+      simulate(parse_scenario(std::string(kStreet).append(kReboot), {"cluster.access_nodes=4"}),
+               scratch.path());
+  for (const Promise promise : {Promise::kOrder, Promise::kContent, Promise::kDurability}) {
+    EXPECT_EQ(report.verdict.counts[raw(promise)], 0);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report.verdict.passed()), "passed");
+}
 
 }  // namespace
 }  // namespace kvod::lab::simulate

@@ -147,12 +147,12 @@ struct Viewer {
   std::optional<Reservation> reservation;  // while it is admitted
   Cost cost;
   std::optional<Request> request;
-  std::optional<Deferred> deferred;  // only beside a request that restores its picture
-  std::unique_ptr<SharedLead> lead;  // only beside a request
-  Time stays_level_until{};          // it rides one stream, since its line has no room for more
-  std::optional<bool> leads;         // the planner's advice
-  std::optional<Time> split_at;      // when it last resumed, until it has merged or failed to
-  std::optional<Time> orphaned_at;   // when the stream that it follows lost its leader
+  std::optional<Deferred> deferred;         // only beside a request that restores its picture
+  std::unique_ptr<SharedLead> shared_lead;  // only beside a request
+  Time stays_level_until{};         // it rides one stream, since its line has no room for more
+  std::optional<bool> leads;        // the planner's advice
+  std::optional<Time> split_at;     // when it last resumed, until it has merged or failed to
+  std::optional<Time> orphaned_at;  // when the stream that it follows lost its leader
   std::optional<Position> reported;
   bool is_believed = true;     // its box has named no impossible place since its last control
   bool has_pressed = false;    // at this node
@@ -162,7 +162,7 @@ struct Viewer {
   Seconds may_have_stood = 0;  // with its node, since its box last said where its picture is
 
   bool plays() const { return mode == Mode::kPlay; }
-  bool awaits_lead(Time now) const { return lead && now < lead->sent_at; }
+  bool awaits_lead(Time now) const { return shared_lead && now < shared_lead->sent_at; }
   Seconds position(Time now) const { return picture.position_at(plays() ? now : since); }
   Phase need() const { return picture + kLead; }
   // How far ahead of its picture the box can take film.

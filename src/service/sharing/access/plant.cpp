@@ -93,8 +93,9 @@ bool Plant::has_time_to_start() const {
 bool Plant::is_behind(Time now) const {
   constexpr double kForStarts = 0.1;
   const Rate spare = budget_.streams() - budget_.reserved();
-  return transport_.is_behind(now) ||
-         (transport_.owes_film() && (budget_.starting() + kUsualLine > kForStarts * spare));
+  const bool is_ample =
+      !is_short_of_time() && budget_.starting() + kUsualLine <= kForStarts * spare;
+  return transport_.is_behind(now) || (transport_.owes_film() && !is_ample);
 }
 
 bool Plant::can_shed_excess() const {

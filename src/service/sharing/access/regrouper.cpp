@@ -336,7 +336,7 @@ void Regrouper::supply_others(Pass& pass) {
     if (request && (request->state == Request::State::kAsking || viewer->awaits_lead(pass.now)) &&
         request->command.mode == Mode::kPlay) {
       auto [picture, lacking] = start_of(*viewer, pass.now);
-      if (viewer->lead) picture = std::min(picture, viewer->lead->picture());
+      if (viewer->shared_lead) picture = std::min(picture, viewer->shared_lead->picture());
       Reader reader = reader_of(*viewer, picture, std::move(lacking), pass.now);
       reader.join_nothing();
       Supply supply = pass.sources.choose(reader);

@@ -21,7 +21,7 @@ constexpr Seconds kInSecond = 0.9;
 // Only a picture that begins at a fixed frame can wait for that frame to come by.
 bool can_wait_for_one(const Viewer& viewer) {
   const Request& request = *viewer.request;
-  return viewer.box.service_group != nullptr && viewer.box.hears_groups && !viewer.lead &&
+  return viewer.box.service_group != nullptr && viewer.box.hears_groups && !viewer.shared_lead &&
          request.priority != Priority::kNewcomer && !request.plays_on && viewer.mode != Mode::kScan;
 }
 
@@ -123,17 +123,17 @@ void SharedStarts::board(Viewer& viewer, SharedLead lead, Time now) {
     plant_.service_groups().add_shared_start(viewer, ride.stream, {film.rate, start.until}, now);
     plant_.transport().ride(now, ride.stream, rider_of(viewer.id), ride.blocks);
   }
-  viewer.lead = std::make_unique<SharedLead>(std::move(lead));
+  viewer.shared_lead = std::make_unique<SharedLead>(std::move(lead));
 }
 
 void SharedStarts::alight(Viewer& viewer, Time now) {
-  if (!viewer.lead) return;
-  for (const Ride& ride : viewer.lead->rides) {
+  if (!viewer.shared_lead) return;
+  for (const Ride& ride : viewer.shared_lead->rides) {
     if (ride.blocks.intersects(viewer.film->coming(ride.phase, now))) {
       plant_.transport().ride(now, ride.stream, rider_of(viewer.id), {});
     }
   }
-  viewer.lead.reset();
+  viewer.shared_lead.reset();
 }
 
 void SharedStarts::advance(Time now) {

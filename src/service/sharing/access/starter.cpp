@@ -296,12 +296,12 @@ Outcome Starter::attempt(Viewer& viewer, Terms terms, Time now) {
   Command& command = viewer.request->command;
   // A later command keeps the lead only if it asks for the same.
   const bool plays_afresh = command.mode == Mode::kPlay && !viewer.request->plays_on;
-  if (viewer.lead && (!plays_afresh || command.frame != viewer.lead->frame)) {
+  if (viewer.shared_lead && (!plays_afresh || command.frame != viewer.shared_lead->frame)) {
     shared_starts_.alight(viewer, now);
   }
   if (viewer.awaits_lead(now)) return Outcome::kSharing;
-  if (viewer.lead) {
-    for (const Ride& ride : viewer.lead->rides) command.in_hand.insert(ride.blocks);
+  if (viewer.shared_lead) {
+    for (const Ride& ride : viewer.shared_lead->rides) command.in_hand.insert(ride.blocks);
   }
   return command.mode == Mode::kPlay ? play(viewer, terms, now) : stand(viewer, terms, now);
 }
@@ -320,7 +320,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
   // Boxes flee from one strained node of a hub to the next, so there every backlog needs a start.
   const bool hurried = is_hurried(viewer, now) && (plant_.is_alone() || !plant_.is_strained());
   const bool keeps_more = request.command.in_hand.intersects(in_reach);
-  const bool stays_level = keeps_more || viewer.lead || plant_.is_catching_up(film);
+  const bool stays_level = keeps_more || viewer.shared_lead || plant_.is_catching_up(film);
   Passenger passenger{&viewer, reader.need, stays_level ? reader.need : reader.room, reader.lacking,
                       sources.choose(reader)};
 
@@ -353,7 +353,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       Streams& transport = plant_.transport();
       const RiderId rider = rider_of(viewer.id);
       // The end of a shared lead is still to be sent.
-      if (!viewer.lead) {
+      if (!viewer.shared_lead) {
         if (viewer.shows && !request.command.renews) transport.finish_showing(now, rider);
         transport.drop(now, rider);
         viewer.route.clear();
@@ -375,7 +375,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       if (lands) keeper_.land(film, reader.lacking.hull().from, now);
       viewer.lacking = std::move(passenger.lacking);
       viewer.split_at = now;
-      viewer.stays_level_until = viewer.lead ? now + kLineIsCrowdedFor : Time{};
+      viewer.stays_level_until = viewer.shared_lead ? now + kLineIsCrowdedFor : Time{};
       std::erase(film.catching_up, viewer.id);
       if (hurried && !rate) film.catching_up.push_back(viewer.id);
       conclude(viewer, Mode::kPlay, picture, now);
@@ -465,7 +465,7 @@ void Starter::conclude(Viewer& viewer, Mode mode, Phase picture, Time now) {
   viewer.may_gain = kMayGain;
   viewer.may_have_stood = 0;
   viewer.shows = false;
-  viewer.lead.reset();
+  viewer.shared_lead.reset();
   viewer.leads.reset();
   set_course(viewer, mode, picture, now);
   plant_.transport().lease_asks(now, rider_of(viewer.id), viewer.asks.rate());
