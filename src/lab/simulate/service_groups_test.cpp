@@ -1,7 +1,6 @@
 // Service groups that are offered more than they carry.
 
-#include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "lab/history/json_file.h"
 #include "lab/report/assess.h"
@@ -137,10 +136,9 @@ event = [{ at_s = 35, over_s = 3, audience = "a", viewers = 35, control = { kind
   }
 }
 
-// An open bug: a box that has yet to join a shared stream gets copies, which no lease pays for.
-TEST_F(ServiceGroups, ExpectedToFailALargeTitleOpensWithNoStallInOneThatIsNearlyFull) {
-  bool always = true;
-  for (int seed = 1; seed <= 32 && always; ++seed) {
+// Its boxes can hear only one group, and a second shared stream would come as unleased copies.
+TEST_F(ServiceGroups, ALargeTitleOpensWithNoStallInOneThatIsNearlyFull) {
+  for (int seed = 1; seed <= 32; ++seed) {
     const Scratch run;
     report = simulate(parse_scenario(R"(
 duration_s = 130
@@ -152,18 +150,8 @@ audience = [{ name = "neighbors", viewers = 48, service_group = 0, arrive_s = [0
 )",
                                      {"seed=" + std::to_string(seed)}),
                       run.path());
-    // Only this bug's own harm is accepted: a stall or a gap in a film's first ten seconds.
-    const Verdict& verdict = report.verdict;
-    SCOPED_TRACE(std::to_string(seed) + ": " + verdict.to_string());
-    EXPECT_EQ(verdict.too_light, "");
-    EXPECT_EQ(verdict.broken(), verdict.examples.size());
-    for (const Violation& violation : verdict.examples) {
-      EXPECT_EQ(violation.promise, Promise::kIsolation);
-      EXPECT_THAT(violation.frame, testing::Optional(testing::Lt(10 * 25)));
-    }
-    always = verdict.passed();
+    EXPECT_TRUE(report.verdict.passed()) << seed << ": " << report.verdict.to_string();
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(always), "always");
 }
 
 TEST_F(ServiceGroups, BlocksOfTheFullBitRateDoNotOverrunASmallOnesQueue) {

@@ -1,5 +1,7 @@
 #include "service/sharing/access/service_groups.h"
 
+#include "service/sharing/line_fit.h"
+
 namespace kvod::sharing {
 namespace {
 
@@ -98,9 +100,10 @@ bool ServiceGroups::affords(const Viewer& viewer, const Route& route) {
       viewer.reservation.value_or(Reservation{.stream = viewer.film->rate});
   std::optional<Entry> held =
       group.ledger.exchange(viewer.id, Entry(viewer, route, reservation, viewer.asks.rate()));
-  const bool affordable =
-      group.ledger.sole_rides(viewer.id) < 2 ||
-      group.account.slack(share_of(group), Priority::kNewcomer) >= kAmpleRoom * group.spec->streams;
+  const bool takes_one = group.ledger.sole_rides(viewer.id) < 2 &&
+                         std::ssize(route) <= most_groups_on(viewer.box.line, viewer.film->rate);
+  const bool affordable = takes_one || group.account.slack(share_of(group), Priority::kNewcomer) >=
+                                           kAmpleRoom * group.spec->streams;
   group.ledger.exchange(viewer.id, std::move(held));
   return affordable;
 }

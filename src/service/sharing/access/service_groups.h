@@ -32,7 +32,8 @@ class ServiceGroups {
   };
   Judgement judge(const Viewer& viewer, Entry wanted, Priority priority, Time now);
   // A viewer who follows a stream for another group's viewers saves its node a stream, but costs
-  // its own group two. Only a group with ample room can afford such a route.
+  // its own group two. So does one whose line cannot hear all its streams, and is sent copies. Only
+  // a group with ample room can afford such a route.
   bool affords(const Viewer& viewer, const Route& route);
   // What the viewer's lease for repair may still rise by.
   Rate free_for_repair(const Viewer& viewer);
