@@ -13,6 +13,14 @@ The tester had guessed so. The same street, simulated, stalls on 12 seeds of 13 
 
 **Test.** `Lanes.OneMayUseAllOfAServiceGroupsSpareAndTogetherTheyUseNoMore`.
 
-**Still open,** as `ServiceGroups.ExpectedToFail*` shows. The stalls that are left come 3 to 4.5 s into the film, and last up to 0.7 s. They were not traced.
-Run once on real processes, 3 of 305 openings stalled, for 0.5 s at most. That is as often as before, when the stalls lasted up to 1.8 s.
-Starts may take four fifths of the spare, which leaves less than such a title's rate. A start that also leased the copies, until its box has joined, would be the thing to try.
+**The rest** came 3 to 4.5 s into the film, and lasted up to 0.7 s: on real processes, in 3 of 305 openings. We first took them for starts that wait their turn, and then for slow starts that lose their stream's lease.
+A count of the copies, by cause, showed neither. A line of 8 streams may ride two streams of this title, but hear only one group. The second stream of a merge came as copies, at 3 streams, from a spare of 2.
+
+| Simulated | Seeds of 16 with a stall or gap |
+|---|---|
+| Nothing | 7 |
+| A viewer does not merge until its slow start has ended | 6 |
+| Its title is not regrouped until then | 5 |
+| **Without ample room, no route has more streams than its line hears groups** | 0 |
+
+**Test.** `ServiceGroups.ALargeTitleOpensWithNoStallInOneThatIsNearlyFull`.
