@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <limits>
 
 #include "base/core/phase.h"
 #include "base/core/service_group.h"
@@ -72,6 +73,10 @@ class Streams {
   // The film that has fallen due and is still to be sent to the rider, if that is more than the
   // newest block.
   virtual ByteCount backlog(RiderId /*rider*/) const { return {}; }
+  // How many more groups the viewer's line has room for. It is sent copies of any further stream.
+  virtual int free_groups(Time /*now*/, RiderId /*viewer*/) {
+    return std::numeric_limits<int>::max();
+  }
   // Leased film is waiting for the link, and another start would go before it.
   virtual bool is_behind(Time /*now*/) const { return false; }
   // Film that has outlasted its lease is waiting for the spare capacity that starts leave.

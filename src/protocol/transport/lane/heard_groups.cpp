@@ -35,9 +35,9 @@ std::size_t HeardGroups::forget_silent(Time now) {
   return ended;
 }
 
-bool HeardGroups::has_room(Time now) {
+int HeardGroups::room(Time now) {
   forget_silent(now);
-  return count(now) < most_;
+  return static_cast<int>(most_ - std::min(most_, count(now)));
 }
 
 // What another node is taken to send to a box that has just come from it.

@@ -43,7 +43,7 @@ class HeardGroups {
   std::size_t forget_silent(Time now);
 
   std::size_t most() const { return most_; }
-  bool has_room(Time now);
+  int room(Time now);  // for so many more
   std::size_t count(Time now) const;
   // The most that they may have in the queue, in short trains.
   std::size_t trains(Time now) const;

@@ -38,7 +38,7 @@ TEST(Line, AllowsForTheLastTrainsOfGroupsThatHaveEnded) {
 TEST(Line, TakesOnlyAsManyGroupsOfALargeTitleAsItCarries) {
   const auto most_groups = [](double title, double line) {
     HeardGroups heard({from_streams(title), {from_streams(line)}});
-    while (heard.has_room({})) heard.join(std::make_shared<GroupLoad>(GroupLoad{.bytes_per_s = 1}));
+    while (heard.room({}) > 0) heard.join(std::make_shared<GroupLoad>(GroupLoad{.bytes_per_s = 1}));
     return heard.count({});
   };
   EXPECT_EQ(most_groups(0.35, 8), 4);

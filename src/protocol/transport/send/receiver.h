@@ -50,7 +50,7 @@ class Receiver {
   // The group must last until it is left.
   void join(Time now, Group& group);
   void leave(Time now, Group& group);
-  bool has_room_for_group(Time now) { return heard_.has_room(now); }
+  int free_groups(Time now) { return heard_.room(now); }
   const std::vector<Address>& groups() const { return groups_; }
   Version version() const { return version_; }
   void confirm(Version version);

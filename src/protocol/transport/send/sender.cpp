@@ -146,6 +146,11 @@ ByteCount Sender::backlog(sharing::RiderId id) const {
   return rider == nullptr ? ByteCount{} : rider->backlog();
 }
 
+int Sender::free_groups(Time now, sharing::RiderId viewer) {
+  Client* client = client_of(viewer);
+  return client == nullptr ? 0 : client->receiver.free_groups(now);
+}
+
 bool Sender::gains_slowly(Time now, sharing::RiderId id) const {
   const Rider* rider = find_rider(id);
   return in_doubt_ || (rider != nullptr && rider->gains_slowly(now));

@@ -52,6 +52,7 @@ class Sender final : public sharing::Streams {
   // Its lead may come no faster than it is shown, as any may on a link that is in doubt.
   bool gains_slowly(Time now, sharing::RiderId rider) const;
   bool is_behind(Time now) const override { return lanes_.is_behind(now); }
+  int free_groups(Time now, sharing::RiderId viewer) override;
   bool owes_film() const override { return lanes_.owes_film(); }
 
   // With no `packets`, the whole block. False if it is on its way already, which its lane may yet

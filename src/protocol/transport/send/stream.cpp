@@ -357,7 +357,7 @@ Time Stream::regroup(Time now) {
       again = now + kLookAgain;
       return false;
     }
-    return ride.rider.receiver.has_room_for_group(now);
+    return ride.rider.receiver.free_groups(now) > 0;
   };
   bool needed = shared;
   for (Ride& ride : rides()) {

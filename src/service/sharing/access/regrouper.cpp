@@ -283,7 +283,7 @@ bool Regrouper::route(Pass& pass, bool urgent) {
       choose_route(std::span(pass.passengers).subspan(at), timetable, thrift, pass.now);
     }
     ServiceGroups& groups = plant_.service_groups();
-    if (!groups.affords(*passenger.viewer, passenger.route)) {
+    if (!groups.affords(*passenger.viewer, passenger.route, pass.now)) {
       choose_single_ride(passenger, timetable, pass.now);
     }
     groups.book(*passenger.viewer, passenger.route, pass.now);

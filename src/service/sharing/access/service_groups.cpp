@@ -93,15 +93,22 @@ ServiceGroups::Judgement ServiceGroups::judge(const Viewer& viewer, Entry wanted
   return {verdict, after.booked > before.booked + kRounding, keeps_place};
 }
 
-bool ServiceGroups::affords(const Viewer& viewer, const Route& route) {
+bool ServiceGroups::can_hear(const Viewer& viewer, const Route& route, Time now) {
+  const auto joins = std::ranges::count_if(route, [&](const Ride& ride) {
+    return std::ranges::count(viewer.route, ride.phase, &Ride::phase) == 0;
+  });
+  return std::ssize(route) <= most_groups_on(viewer.box.line, viewer.film->rate) &&
+         joins <= transport_.free_groups(now, rider_of(viewer.id));
+}
+
+bool ServiceGroups::affords(const Viewer& viewer, const Route& route, Time now) {
   if (viewer.box.service_group == nullptr || route.size() < 2) return true;
   Group& group = group_of(viewer);
   const Reservation reservation =
       viewer.reservation.value_or(Reservation{.stream = viewer.film->rate});
   std::optional<Entry> held =
       group.ledger.exchange(viewer.id, Entry(viewer, route, reservation, viewer.asks.rate()));
-  const bool takes_one = group.ledger.sole_rides(viewer.id) < 2 &&
-                         std::ssize(route) <= most_groups_on(viewer.box.line, viewer.film->rate);
+  const bool takes_one = group.ledger.sole_rides(viewer.id) < 2 && can_hear(viewer, route, now);
   const bool affordable = takes_one || group.account.slack(share_of(group), Priority::kNewcomer) >=
                                            kAmpleRoom * group.spec->streams;
   group.ledger.exchange(viewer.id, std::move(held));

@@ -34,7 +34,7 @@ class ServiceGroups {
   // A viewer who follows a stream for another group's viewers saves its node a stream, but costs
   // its own group two. So does one whose line cannot hear all its streams, and is sent copies. Only
   // a group with ample room can afford such a route.
-  bool affords(const Viewer& viewer, const Route& route);
+  bool affords(const Viewer& viewer, const Route& route, Time now);
   // What the viewer's lease for repair may still rise by.
   Rate free_for_repair(const Viewer& viewer);
 
@@ -80,6 +80,7 @@ class ServiceGroups {
   Group& group_of(const Viewer& viewer);
   Group& group_of(ServiceGroupId id);
   ServiceGroupShare share_of(const Group& group) const;
+  bool can_hear(const Viewer& viewer, const Route& route, Time now);
   void rebook(const Viewer& viewer, const Route& route, Time now);
   void limit_spare(Group& group, Time now);
 

@@ -1,6 +1,5 @@
 #include "service/sharing/access/shared_starts.h"
 
-#include "service/sharing/line_fit.h"
 #include "service/sharing/start.h"
 
 namespace kvod::sharing {
@@ -35,33 +34,27 @@ bool fits_box(const Viewer& viewer, const SharedLead& lead, Time now) {
          (blocks + 1) * film.timeline.block_length() <= viewer.box.buffer / film.rate;
 }
 
-// Its line must then carry both, its old streams and its new one. After a failure, it may also
-// carry what the box's last node still sends.
-bool can_ride_two(const Viewer& viewer) {
-  return viewer.request->priority == Priority::kControl &&
-         std::ssize(viewer.route) + 3 <= most_groups_on(viewer.box.line, viewer.film->rate);
-}
-
 // From the next shared start that will pass its first block once the box can have joined. A box
 // that also rides the one before takes only what that has passed from the next, and is ready
 // sooner.
-SharedLead next_lead(const Viewer& viewer, BlockSet lacking, Time now) {
+SharedLead next_lead(const Viewer& viewer, BlockSet lacking, bool rides_two, Time now) {
   const Film& film = *viewer.film;
   const Timeline& timeline = film.timeline;
   const Phase latest = Phase::passing(timeline.start_of(lacking.hull().from), now + kJoinMargin);
   const Seconds second = std::floor(latest.offset() - kInSecond);
   const Phase next(second + kInSecond);
-  const Phase last = can_ride_two(viewer) ? Phase(second + 1 + kInSecond) : next;
+  const Phase last = rides_two ? Phase(second + 1 + kInSecond) : next;
 
   SharedLead lead{.frame = viewer.request->command.frame};
-  lead.sent_at = std::max(now, last.reaches(timeline.time_of(lead.frame) + kLead));
+  const BlockRange on_last = film.coming(last, now + kJoinMargin);
+  lead.sent_at = std::max({now, last.reaches(timeline.time_of(lead.frame) + kLead),
+                           due_at(timeline, next, on_last.from - 1)});
   // The stream that the viewer then rides may be a little further on.
   lacking = lacking & BlockRange{0, due_until(timeline, last + kLevel, lead.sent_at)};
-  const BlockSet on_last =
-      last == next ? BlockSet{} : lacking & film.coming(last, now + kJoinMargin);
-  lacking.erase(on_last);
-  if (!lacking.empty()) lead.rides.push_back({next, std::move(lacking)});
-  if (!on_last.empty()) lead.rides.push_back({last, on_last});
+  for (const Ride& ride : {Ride{next, rides_two ? lacking - on_last : lacking},
+                           Ride{last, rides_two ? lacking & on_last : BlockSet{}}}) {
+    if (!ride.blocks.empty()) lead.rides.push_back(ride);
+  }
   return lead;
 }
 
@@ -89,7 +82,12 @@ bool SharedStarts::is_crowded(Viewer& viewer, Time now) {
 
 std::optional<SharedLead> SharedStarts::offer(Viewer& viewer, const BlockSet& lacking, Time now) {
   if (!can_wait_for_one(viewer) || !is_crowded(viewer, now)) return std::nullopt;
-  SharedLead lead = next_lead(viewer, lacking, now);
+  // Its line needs room for the stream that it will then ride. After a failure, the grant also
+  // keeps room there for what the box's last node may still send.
+  const int groups = plant_.transport().free_groups(now, rider_of(viewer.id)) - 1;
+  if (groups < 1) return std::nullopt;
+  const bool rides_two = groups >= 2 && viewer.request->priority == Priority::kControl;
+  SharedLead lead = next_lead(viewer, lacking, rides_two, now);
   if (lead.rides.empty() || !fits_box(viewer, lead, now)) return std::nullopt;
   Rate more;
   bool are_wanted = true;

@@ -1,6 +1,7 @@
 #include "service/sharing/access/starter.h"
 
 #include "base/core/error.h"
+#include "base/core/random.h"
 #include "service/sharing/access/scans.h"
 #include "service/sharing/start.h"
 
@@ -9,9 +10,11 @@ namespace {
 
 using Outcome = Starter::Outcome;
 
-// A shared start, and the node that a box has left, still count on its line for so long. A crowd
-// that merged sooner could join no more groups, and each of its boxes would need copies.
-constexpr Duration kLineIsCrowdedFor = std::chrono::seconds(3);
+// A shared start, and the node that a box has left, count on its line for a while yet. And a merge
+// draws asks for the part of a block that the box first hears, so a crowd's are spread out.
+Duration rest_before_merging(const Viewer& viewer) {
+  return to_duration(Random(raw(viewer.id)).between(3, 12));
+}
 
 // The lease on a server that the viewer's next control would free.
 FeedId own_feed(const Viewer& viewer, Time now) {
@@ -140,7 +143,7 @@ class Starter::Trial {
   void route(Passenger& passenger) {
     Route old = std::exchange(viewer_.route, {});
     choose_route({&passenger, 1}, timetable, {}, now_);
-    if (!plant_.service_groups().affords(viewer_, passenger.route)) {
+    if (!plant_.service_groups().affords(viewer_, passenger.route, now_)) {
       choose_single_ride(passenger, timetable, now_);
     }
     viewer_.route = std::move(old);
@@ -375,7 +378,7 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
       if (lands) keeper_.land(film, reader.lacking.hull().from, now);
       viewer.lacking = std::move(passenger.lacking);
       viewer.split_at = now;
-      viewer.stays_level_until = viewer.shared_lead ? now + kLineIsCrowdedFor : Time{};
+      viewer.stays_level_until = viewer.shared_lead ? now + rest_before_merging(viewer) : Time{};
       std::erase(film.catching_up, viewer.id);
       if (hurried && !rate) film.catching_up.push_back(viewer.id);
       conclude(viewer, Mode::kPlay, picture, now);
