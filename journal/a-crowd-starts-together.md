@@ -39,8 +39,10 @@ The streams' phases are whole seconds. So nobody looks for a crowd: all who wait
 - **Merging undid it.** A line hears four groups. One that it has left counts for 2.2 s, and the node that a rebooted box may have left counts as two. Boxes that merged at once could join nothing, and were owed 200 streams of copies.
 - **One stream was too slow for a control.** It takes up to 3.8 s: 0.3 to join, up to 1.5 until the frame comes by, and 2 for the lead. With the link idle meanwhile, 36 jumps broke `refusal`.
   A box that also rides the stream a second ahead has its lead in 2.8 s at most. A rebooted box's line has no room for that.
+- **More seeds, and a street that keeps pressing keys, broke 3 runs of 20,** where unicast starts had only been slow. Policy now asks how many groups a line can still join, before a shared start and before a merge in a group with little room.
+  A crowd that merged in one regrouping asked for 70 streams of repair, so its merges are spread over 9 s. And controls may neither open nor prolong a shared start beyond the starts' usual share of the spare, which had left none for repair.
 
-The reboots also keep every promise at 6 Mbit/s with 1% loss, at 5% loss, with boxes of 4 s and 16 s, and within 0.5 s. Jumps that are spread over a minute of film take up to 8.3 s, against 20.9.
+Before those last changes, the reboots also kept every promise at 6 Mbit/s with 1% loss, at 5% loss, with boxes of 4 s and 16 s, and within 0.5 s. Jumps that are spread over a minute of film take up to 8.3 s, against 20.9.
 
 ## What is left
 

@@ -76,7 +76,7 @@ struct SharedLead {
   Time sent_at;  // by when the picture can begin
 
   // The film is needed as if for this picture.
-  Phase picture() const { return rides.front().phase - kLead; }
+  Phase picture() const { return rides.back().phase - kLead; }
 };
 
 // A control that has not been granted yet.

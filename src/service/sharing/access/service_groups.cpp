@@ -170,7 +170,10 @@ void ServiceGroups::add_start(const Viewer& viewer, capacity::Start start, Time 
 bool ServiceGroups::fits_shared_start(const Viewer& viewer, Rate rate, Time now) {
   Group& group = group_of(viewer);
   group.ledger.advance(now);
-  return group.ledger.starting() + rate <= group.account.spare(share_of(group));
+  const Rate room = viewer.request->priority == Priority::kFailover
+                        ? group.account.spare(share_of(group))
+                        : for_starts(viewer) - group.catching_up;
+  return group.ledger.starting() + rate <= room;
 }
 
 void ServiceGroups::add_shared_start(const Viewer& viewer, StreamId stream, capacity::Start start,

@@ -48,8 +48,7 @@ class ServiceGroups {
   bool peer_goes_first(const Viewer& viewer, Need need, Time now);
   void note_wait(const Viewer& viewer, Need need, Time now);
   void add_start(const Viewer& viewer, capacity::Start start, Time now);
-  // A shared start may take what others leave to boxes that are owed film, since it spares them
-  // many.
+  // After a failure it may take what other starts leave to boxes that are owed film.
   bool fits_shared_start(const Viewer& viewer, Rate rate, Time now);
   // Of the viewer's group. It counts once, however often it is added.
   void add_shared_start(const Viewer& viewer, StreamId stream, capacity::Start start, Time now);

@@ -58,6 +58,10 @@ SharedLead next_lead(const Viewer& viewer, BlockSet lacking, bool rides_two, Tim
   return lead;
 }
 
+Time end_of(const Viewer& viewer, const Ride& ride) {
+  return due_at(viewer.film->timeline, ride.phase, ride.blocks.hull().until);
+}
+
 }  // namespace
 
 SharedStarts::Start& SharedStarts::start_of(const Viewer& viewer, const Ride& ride) {
@@ -91,8 +95,10 @@ std::optional<SharedLead> SharedStarts::offer(Viewer& viewer, const BlockSet& la
   if (lead.rides.empty() || !fits_box(viewer, lead, now)) return std::nullopt;
   Rate more;
   bool are_wanted = true;
+  bool prolongs = false;
   for (const Ride& ride : lead.rides) {
     Start& start = start_of(viewer, ride);
+    prolongs = prolongs || end_of(viewer, ride) > start.until;
     if (start.stream != StreamId{}) continue;
     auto& callers = start.callers;
     if (callers.size() < kFewestCallers && std::ranges::count(callers, viewer.id) == 0) {
@@ -101,7 +107,9 @@ std::optional<SharedLead> SharedStarts::offer(Viewer& viewer, const BlockSet& la
     are_wanted = are_wanted && callers.size() == kFewestCallers;
     more += viewer.film->rate;
   }
-  if (more == Rate{}) return lead;
+  // The spare may have shrunk since they were opened, and a control can wait for it.
+  const bool can_wait = viewer.request->priority == Priority::kControl;
+  if (more == Rate{} && !(prolongs && can_wait)) return lead;
   const bool fits = plant_.budget().can_start(Backlog::as_shown(more)) &&
                     plant_.service_groups().fits_shared_start(viewer, more, now);
   return are_wanted && fits ? std::optional(std::move(lead)) : std::nullopt;
@@ -115,8 +123,7 @@ void SharedStarts::board(Viewer& viewer, SharedLead lead, Time now) {
       start.stream = plant_.open_stream(film, ride.phase, now);
       start.lease = plant_.budget().hold_start(Backlog::as_shown(film.rate));
     }
-    const Time sent_at = due_at(film.timeline, ride.phase, ride.blocks.hull().until);
-    start.until = std::max(start.until, sent_at);
+    start.until = std::max(start.until, end_of(viewer, ride));
     ride.stream = start.stream;
     plant_.service_groups().add_shared_start(viewer, ride.stream, {film.rate, start.until}, now);
     plant_.transport().ride(now, ride.stream, rider_of(viewer.id), ride.blocks);

@@ -106,6 +106,29 @@ bool is_hurried_at_servers(const Viewer& viewer, Time now) {
   return viewer.restores_film() || has_waited_at(2, *viewer.request, now);
 }
 
+void switch_route(Plant& plant, Viewer& viewer, const Route& route, Phase picture, Time now) {
+  Streams& transport = plant.transport();
+  const RiderId rider = rider_of(viewer.id);
+  // The end of a shared lead is still to be sent.
+  if (!viewer.shared_lead) {
+    if (viewer.shows && !viewer.request->command.renews) transport.finish_showing(now, rider);
+    transport.drop(now, rider);
+    viewer.route.clear();
+  }
+  transport.show(rider, picture);
+  plant.board(viewer, route, now);
+}
+
+void lease_start(Plant& plant, const Viewer& viewer, BlockIndex backlog, capacity::StartRate rate,
+                 Time now) {
+  const Film& film = *viewer.film;
+  const ByteCount owed = bytes_in(backlog * film.timeline.block_length(), film.rate);
+  ServiceGroups& groups = plant.service_groups();
+  const auto start = plant.budget().start(now, owed, groups.fit_start(viewer, rate, now).value());
+  groups.add_start(viewer, start, now);
+  plant.transport().lease_start(now, rider_of(viewer.id), start.rate, start.until);
+}
+
 // One whose turn has come may too, or unicast starts would take all room as it came free.
 bool may_share_a_start(std::optional<Outcome> obstacle) {
   return !obstacle || obstacle == Outcome::kNoStart || obstacle == Outcome::kNoStartInGroup ||
@@ -353,25 +376,9 @@ Outcome Starter::play(Viewer& viewer, Terms terms, Time now) {
         return Outcome::kSharing;
       }
       trial.keep();
-      Streams& transport = plant_.transport();
-      const RiderId rider = rider_of(viewer.id);
-      // The end of a shared lead is still to be sent.
-      if (!viewer.shared_lead) {
-        if (viewer.shows && !request.command.renews) transport.finish_showing(now, rider);
-        transport.drop(now, rider);
-        viewer.route.clear();
-      }
-      transport.show(rider, picture);
-      plant_.board(viewer, passenger.route, now);
+      switch_route(plant_, viewer, passenger.route, picture, now);
       note_reading(film, passenger);
-      if (rate) {
-        const ByteCount owed = bytes_in(backlog * film.timeline.block_length(), film.rate);
-        ServiceGroups& groups = plant_.service_groups();
-        const auto start =
-            plant_.budget().start(now, owed, groups.fit_start(viewer, *rate, now).value());
-        groups.add_start(viewer, start, now);
-        transport.lease_start(now, rider, start.rate, start.until);
-      }
+      if (rate) lease_start(plant_, viewer, backlog, *rate, now);
       const bool lands = request.command.in_hand.empty() &&
                          request.priority != Priority::kFailover &&
                          (!viewer.admitted || viewer.plays());
