@@ -71,6 +71,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A rate for each title](a-rate-for-each-title.md)
 - [Slow lines and short queues](slow-lines.md)
 - [A budget for each service group](service-groups.md)
+- [A crowd starts together](a-crowd-starts-together.md)
 - [HEVC, 4K and HDR](hevc-and-hdr.md)
 - [A street goes dark](a-street-goes-dark.md)
 - [What a node that is short of time gives up](short-of-time.md)
@@ -97,6 +98,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Paying for pacing](paying-for-pacing.md)
 - [Lanes: who paces and sends](lanes.md)
 - [A head for 20,000 viewers](a-head-for-twenty-thousand.md)
+- [Cheaper controls and landings](cheaper-controls.md)
 - [Where a server's time goes, and the socket path again](where-a-servers-time-goes.md)
 - [Servers read films past the page cache](reading-films-from-disk.md)
 - [Sealing: one cipher call a block, or one a packet](sealing-a-block.md)

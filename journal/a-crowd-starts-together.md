@@ -17,7 +17,7 @@ The boxes do not want the same blocks. Each resumes from its own last save, so t
 | Give the viewer a picture in the future, and announce its grant then | Small, but the old picture of a jump would have no film meanwhile. Not built |
 | **Send the lead before the grant, on a short stream that passes the place anyway** | Built |
 
-A box keeps any film near the place that it has asked for, and joins any group that its node names, granted or not. Boxes of 3.0.0 do too, so the wire is unchanged.
+A box keeps any film near the place that it has asked for, and joins any group that its node names, granted or not. By its source, the box of 3.0.0 does too, so the wire is unchanged.
 The request stays in the queue, and the old picture's streams go on. When the lead has been sent, the request is tried as if the box had it in hand, and needs no start.
 
 The streams' phases are whole seconds. So nobody looks for a crowd: all who wait for about the same blocks compute the same phase. Their pictures then begin in one second of phase too, so they share a stream and reserve as a crowd.
