@@ -170,6 +170,10 @@ class AccessNode final : public Node, private store::SessionStore {
       usage_.flash_written += to_stream_seconds(counted_.written - before.written);
     }
     count("delayed_controls", figures.delayed_controls);
+    for (std::size_t cause = 0; cause < figures.waited.size(); ++cause) {
+      count(fmt::format("control_wait_ms.{}", sharing::kWaitCauseNames.at(cause)),
+            static_cast<std::uint64_t>(1000 * figures.waited.at(cause)));
+    }
     for (const auto& [event, total] : status.events) count(event, total);
     std::ranges::copy(node_->take_merge_times(), std::back_inserter(usage_.merge_times));
   }

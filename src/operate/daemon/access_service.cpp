@@ -59,6 +59,10 @@ access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings&
 }
 
 Json figures_of(const sharing::AccessFigures& policy) {
+  Json waited = Json::object();
+  for (std::size_t cause = 0; cause < policy.waited.size(); ++cause) {
+    waited[sharing::kWaitCauseNames.at(cause)] = policy.waited.at(cause);
+  }
   return {{"viewers", policy.viewers},
           {"absent_viewers", policy.absent_viewers},
           {"waiting_controls", policy.waiting_controls},
@@ -71,6 +75,7 @@ Json figures_of(const sharing::AccessFigures& policy) {
           {"merges", policy.merges},
           {"merges_failed", policy.merges_failed},
           {"delayed_controls", policy.delayed_controls},
+          {"control_wait_s", waited},
           {"free_for_controls", to_streams(policy.free_for_controls)},
           {"only_on_flash", to_streams(policy.only_on_flash)}};
 }

@@ -62,6 +62,7 @@ constexpr Metric kMetrics[] = {
     {"/policy/stream_worth", "stream_worth_seconds", "Buffer that is spent to save one stream."},
     {"/policy/waiting_controls", "waiting_controls", "Controls that wait for capacity now."},
     {"/policy/delayed_controls", "delayed_controls_total", "Controls that had to wait."},
+    {"/policy/control_wait_s", "control_wait_seconds_total", "What they waited for.", "cause"},
     {"/policy/merges", "merges_total", "Merges into a shared stream."},
     {"/policy/merges_failed", "merges_failed_total", "Resumes that had to open a service stream."},
     {"/merging_s", "merging_seconds_total", "Time from resume to merge, over all merges."},
