@@ -75,6 +75,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [HEVC, 4K and HDR](hevc-and-hdr.md)
 - [A street goes dark](a-street-goes-dark.md)
 - [What a node that is short of time gives up](short-of-time.md)
+- [One governor for servers and access nodes](one-governor.md)
 
 ## Loss and the wire
 
