@@ -81,7 +81,15 @@ In the second, the p99 was 315 to 346 ms in every 10 s, through the reboots too,
 the kill, when it was 4.4 s. Nodes and boxes then went from 3.8 of their six cores to 5.4, and **3,719
 pictures stalled** within 7 s. So a machine's death costs the nodes processor time at a bad moment.
 Whether that is the repeated saves, the new connections to five groups, or the directory that is read
-again was not profiled, and no run with one group was made beside it.
+again was not profiled.
+
+A shorter run of the second kind was then made once with each number of groups. **At this load four
+groups came through the kill far worse than one:**
+
+| Groups for viewers | Saves: p99, longest | Stalls | Promises |
+|---|---|---|---|
+| 4 | 3,941 and 7,871 ms | 5,271 | Isolation and refusal broken |
+| 1 | 645 and 1,814 ms | 0 | All kept |
 
 ## Left as it is
 
