@@ -515,6 +515,15 @@ TEST_F(HlsPlayOut, ExpectedToFailIsFinishedBehindAProxy) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(named.finished), "finished");
 }
 
+// The app's HTTP pool, or a proxy that shows no sign of itself, keeps the socket.
+TEST_F(HlsPlayOut, ExpectedToFailIsUnfinishedIfTheConnectionOutlastsAViewerWhoLeft) {
+  is_connected = true;
+  run(15s);
+  ASSERT_FALSE(named.finished);
+  run(1min);  // The viewer has left or paused, of which the gateway hears nothing.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(named.finished), "finished");
+}
+
 TEST_F(HlsViewing, AConnectionKeepsNoSessionInMidFilm) {
   is_connected = true;
   get({});

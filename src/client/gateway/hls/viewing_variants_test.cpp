@@ -72,6 +72,19 @@ TEST_F(HlsVariants, FetchingItsBufferAgainIsNoSeekButGoingBehindItsPictureIs) {
   EXPECT_TRUE(attended);
 }
 
+// A page tells of its seeks itself, so no request of its player's is one.
+TEST_F(HlsVariants, APageThatFetchesItsBufferAgainSeeksOnlyWhenItSaysSo) {
+  take(2, 0, 30);
+  says(20);
+  take(0, 21, 32);
+  EXPECT_FALSE(attended);
+  take(1, 10, 11);
+  EXPECT_FALSE(attended);
+  viewing.hear(now, {.place = 10, .key = PageReport::Key::kSeek, .pressed_at = now});
+  EXPECT_TRUE(attended);
+  EXPECT_EQ(place, 10);
+}
+
 TEST_F(HlsVariants, APlayerThatProbesThemAllDoesNotSeek) {
   for (const VariantIndex variant : {0, 1, 2}) take(variant, 0, 2);
   take(0, 2, 8);
