@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-The manual has only the current release's figures. But for [the last section](#runs-of-400), these are those of 1.0.0 to 3.0.0, as the manual of 3.0.0 gave them, so "this code" is 3.0.0. Many have not been taken again.
+The manual has only the current release's figures. But for [the last two sections](#runs-of-400), these are those of 1.0.0 to 3.0.0, as the manual of 3.0.0 gave them, so "this code" is 3.0.0. Many have not been taken again.
 
 Each figure is **planned** (`kvod plan`: the production policy, no packets), **simulated** (`kvod simulate`: all the
 logic, in virtual time) or **run** (`kvod run`: real processes and sockets). Runs had a virtual machine of 8 cores to themselves, with
@@ -440,3 +440,74 @@ Every promise was kept, with no stall.
 | 0.841 | 56 | 1 |
 | 0.417 | 111 | 1.98 |
 | 0.209 | 223 | 3.98 |
+
+## From the manual of 5.0.0
+
+These are of builds that led to 4.0.0, unless they name another.
+
+### Past the limit of one machine
+
+At 60 kbit/s. Both **miss** their aims.
+
+| Run | Result |
+|---|---|
+| `taskset -c 0-11 bench/friday build/kvod ramp`; three times, on a late build of 5.0.0 | Holds 28,678 to 30,136 viewers with no gap, and refuses the rest. Those runs broke `refusal` |
+| saturday-thin, which offers 110,000; once, on 4.0.0 | Holds 99,000 with 151 frames in gaps, and **collapses at 101,400**, before its storm, with no recovery in 80 s. No save is lost, and no frame is wrong |
+
+### million-thin on separate machines
+
+Run once for each row, on virtual machines whose traffic is tunnelled and whose hosts took up to 60% of their time. [Running](../docs/running.md#a-scenario-across-machines) has the method, and [the journal](a-million-homes-on-separate-machines.md) every run.
+
+million-thin offers 252,000 viewers at 24 kbit/s, with a storm, two power cuts and two partitions. It **misses** its targets. Neither run that was judged had a wrong frame or a lost save.
+
+| Access nodes | Machines; cores | Viewers | Controls, p99 | Saves: median; p99; longest | Stalls; frames in gaps | Promises broken |
+|---|---|---|---|---|---|---|
+| 28 pairs | 171; 504 | 221,241 | 29 s | 0.5; 15; 69 s | 23,010; 4.4 million | `isolation`, `resume`, `refusal` |
+| 28 hubs of four | 235; 704 | Collapsed at 190,000, before any fault | | | | Not judged |
+| 7 hubs of eight, on the fastest machines of 203 | 171; 578 | 247,985 | 589 ms | 3.4; 66; 306 s | 51,949; 5.6 million | Those three, and `silence` |
+
+The bottlenecks are the one store, and a pair's main threads, which admit about 8,500 viewers on such cores. In the last run, all but 2,963 of the frames in gaps were on one starved machine of boxes.
+
+### Three small scenarios
+
+| Scenario | Mode | Targets | Figures |
+|---|---|---|---|
+| start-over | Simulated, 100 kbit/s | Met, on three seeds | 3,600 viewers on 2.0 server streams, and 4.2 s behind the air at p99. From 210 s, 12.8 plant streams, and 12.7 with no events |
+| slow-lines | Simulated, 1.5 Mbit/s | Met, on three seeds | 22.3 server streams; controls 0.80 s at p99; no stall or gap |
+| busy-street | Simulated, 600 kbit/s | Met, on three seeds | 93 of the street's 200 watch, on at most 93 of its 100 streams; controls 3.3 s at most |
+| slow-lines; busy-street | Run alone on 8 cores, one seed each | Met | Controls 0.82 s at p99; 2.6 s at most |
+| `kvod simulate --swarm`: 1,000 evenings from seed 3200001 | Simulated, on a late build of 5.0.0 | **Missed**: 965 pass, where all should | None of the others gives a wrong answer. [Each is late](why-evenings-fail.md) |
+
+### One server alone
+
+One server alone sent 3,820 to 3,850 streams to 4,000 viewers on 1.44 cores, which is 2,790 viewers a core, with every promise kept. That was one run on 16 cores of a busy machine:
+
+    bench/cores build/kvod scenarios/one-neighborhood.toml --set cluster.servers=1 --set cluster.server_streams=6000 \
+      --set cluster.access_streams=6000 --set audience.0.viewers=4000 --set audience.0.titles.zipf=0.7 \
+      --set 'audience.0.arrive_s=[0,25]' --set duration_s=62 --set measure_from_s=35
+
+### Offloads
+
+| Used | For |
+|---|---|
+| `UDP_SEGMENT` | Up to 45 datagrams a message, straight from the block |
+| `MSG_ZEROCOPY`, or `vmsplice` on loopback addresses | Messages of 20 KB or more are not copied, on a server with a budget of 100 Mbit/s or more, and on an access node with `reserve_buffer` or over 1.5 GiB of buffer. Its status counts them as `udp.datagrams_lent` |
+| `UDP_GRO` | The same trains on the way in, read straight into their block |
+| `O_DIRECT` | The disk writes into the block, past the page cache |
+| Huge pages | A server's blocks, and an access node's blocks and heap, with `reserve_buffer`. The heap of an access node with 300 sessions, or of a host of 200 simulated boxes or more |
+| AVX-512, where the processor has it | Parity (ISA-L), the checksums of stored blocks (xxHash), and with VAES the seal, over three times as fast as without |
+
+`build/bench/path/path_race`, `build/bench/parity/parity_race` and `build/bench/parity/stored_parity` repeat the races behind the design.
+
+### A gateway beside nginx
+
+By `bench/compare --only dash`, once, on 8 cores of a busy machine.
+
+| Viewers a core | The gateway | nginx, on the same segments | Ratio |
+|---|---|---|---|
+| 2,000 viewers by HTTP | 1,536 | 3,325 | 0.46 |
+| 500 by HTTPS | 532 | 954 | 0.56 |
+
+### A large catalog
+
+`build/bench/store/catalog_bench FOLDER` puts 60,000 titles on 80 nodes, on 8 cores of a busy machine. They all have the catalog 35 s after a cold start, and `kvod titles` takes 2.6 s.
