@@ -1,7 +1,5 @@
 # One governor for servers and access nodes
 
-**Only the figure of waits is in the program.** The rest is `bench/one-governor.patch`, which has yet to meet all the pinned simulations. "Kept" and "gone" below speak of that patch.
-
 ## The problem
 
 A storm's controls waited for seconds on a node whose timers were seldom late, servers stayed down after a slow spell, and a hiccup of idle servers turned 141 newcomers away.

@@ -18,7 +18,7 @@ double wait_among_strangers(double wait) { return std::max(0.0, 2 * wait - 1); }
 
 }  // namespace
 
-double StrainMeter::read(Time now, Threads threads, double cores, double cores_used) {
+Strain StrainMeter::read(Time now, Threads threads, double cores, double cores_used) {
   // A process that hardly runs would wait as long with less to do.
   constexpr int kMostWaitsPerRun = 5;
   // On shared cores, waiting hardly grows until they are nearly full. A thread that waits for a
@@ -36,7 +36,8 @@ double StrainMeter::read(Time now, Threads threads, double cores, double cores_u
   }
   const Seconds elapsed = to_seconds(now - std::exchange(read_at_, now));
   // Threads that take turns on few cores can fill them, and yet seldom wait for each other.
-  double most = to_seconds(in_all) / elapsed / cores;
+  double ran = to_seconds(in_all) / elapsed / cores;
+  double most = ran;
   const bool among_strangers =
       to_seconds(in_all) < kLittleWork * elapsed && cores_used < kMostlyStrangers;
   for (const auto& [running, waiting] : spent) {
@@ -44,10 +45,12 @@ double StrainMeter::read(Time now, Threads threads, double cores, double cores_u
     const double wait = std::min(among_strangers ? wait_among_strangers(waited) : waited,
                                  kMostWaitsPerRun * to_seconds(in_all) / elapsed);
     const double extra = kExtraForLongWaits * std::max(0.0, wait - kLongWait);
+    ran = std::max(ran, to_seconds(running) / elapsed);
     most = std::max(most, to_seconds(running) / elapsed + wait + extra);
   }
   last_ = std::move(threads);
-  return std::min(most, 1.0);
+  ran = std::min(ran, 1.0);
+  return {.running = ran, .waiting = std::min(most, 1.0) - ran, .cores_used = cores_used};
 }
 
 }  // namespace kvod::io

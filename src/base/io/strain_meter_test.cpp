@@ -11,7 +11,7 @@ double strain_of(os::ThreadTimes loop, os::ThreadTimes worker, std::size_t cores
                  double cores_used = 0.9) {
   StrainMeter meter;
   meter.read(Time{10s}, {{"1", {}}, {"2", {}}}, cores, cores_used);
-  return meter.read(Time{11s}, {{"1", loop}, {"2", worker}}, cores, cores_used);
+  return meter.read(Time{11s}, {{"1", loop}, {"2", worker}}, cores, cores_used).with_waits();
 }
 
 TEST(StrainMeter, ReadsTheBusiestThreadWithItsWaits) {

@@ -32,7 +32,7 @@ class LateCluster : public Field {
   // The first `count` nodes have no time to spare.
   void strain(std::size_t count, Duration length) {
     for (const Time until = now + length; now < until; run(100ms)) {
-      for (std::size_t id = 0; id < count; ++id) nodes[id].logic->note_strain(now, 1);
+      for (std::size_t id = 0; id < count; ++id) nodes[id].logic->note_strain(now, {1});
     }
   }
 

@@ -76,9 +76,9 @@ TEST_F(BookedTime, ExpectedToFailALoneNodeKeepsEveryPromiseInAStorm) {
   expect_to_fail({"duration_s=38", "event.0.over_s=1"}, [this] { return verdict_.passed(); });
 }
 
-TEST_F(BookedTime, ExpectedToFailAPairServesAStormWithin20SecondsOfItsEnd) {
-  expect_to_fail({"duration_s=50", "cluster.access_nodes=2"},
-                 [this] { return !a_control_waits(28, 28 + 20); });
+TEST_F(BookedTime, APairServesAStormWithin20SecondsOfItsEnd) {
+  EXPECT_TRUE(is_always({"duration_s=50", "cluster.access_nodes=2"},
+                        [this] { return !a_control_waits(28, 28 + 20); }));
 }
 
 TEST_F(BookedTime, ALoneNodeServesAStormWithin20SecondsOfASlowSpell) {

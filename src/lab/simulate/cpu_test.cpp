@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
+#include <sstream>
 
 #include "lab/report/report_json.h"
 #include "lab/simulate/simulate.h"
@@ -112,6 +114,47 @@ TEST_F(FiniteCpus, AServerShortOfTimeSaysThatTheServiceIsBusyAndKeepsEveryPromis
   EXPECT_THAT(scratch_.history_text(), testing::HasSubstr(R"("the service is busy"})"))
       << "those that are marked `at_door` are not judged";
   EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+}
+
+// The servers are 15% full, and have just begun to measure their processors.
+TEST_F(FiniteCpus, ABriefHiccupOfEveryServerCostsNewcomersOnlyAWait) {
+  for (const double length : {0.3, 0.6, 1.0}) {
+    faults_.clear();
+    for (const int server : {0, 1, 2}) {
+      faults_ += fmt::format(
+          "{{ at_s = 2, target = 'server:{}', kind = 'slow-cpu', speed = 0.1, for_s = {} }},",
+          server, length);
+    }
+    run({"duration_s=9", "measure_from_s=0", "cluster.cpu_speed=0.5", "cluster.server_streams=800",
+         "cluster.access_streams=800", "audience.0.viewers=600", "audience.0.arrive_s=[0,5]"});
+    EXPECT_EQ(after_.back().refusals, 0) << length;
+    EXPECT_EQ(after_.back().watching, 600) << length;
+  }
+}
+
+// Their lines lose everything for seconds at a time, so no node is better than another.
+TEST_F(FiniteCpus, ATwentiethOfTheBoxesStarveAndFleeButHarmNoOther) {
+  constexpr int kSound = 570;
+  Report report = run({"duration_s=70", "cluster.cpu_speed=0.04", "cluster.box_buffer_s=4",
+                       "cluster.server_streams=800", "cluster.access_streams=600",
+                       fmt::format("audience=[{{ name = 'sound', viewers = {0}, {1} }},"
+                                   "{{ name = 'starved', viewers = 30, {1}, {2} }}]",
+                                   kSound, "arrive_s = [0, 18], start = { at_s = [0, 3000] }",
+                                   "plant = { loss = 0.5, burst = 100 }")});
+  EXPECT_GT(report.counters["access.flights_put_off"], 0);
+  std::set<std::uint64_t> starved;
+  std::istringstream lines(scratch_.history_text());
+  for (std::string text; std::getline(lines, text);) {
+    const auto line = nlohmann::json::parse(text);
+    const std::string event = line.value("event", "");
+    if (event == "open" && line.value("line_loss", 0.0) > 0.4) {
+      starved.insert(line["viewer"].get<std::uint64_t>());
+    }
+    if (event == "stall" || event == "gap") {
+      EXPECT_TRUE(starved.contains(line["viewer"].get<std::uint64_t>())) << text;
+    }
+  }
+  EXPECT_GE(starved.size(), 20);
 }
 
 // Fifty streams nearly fill each one's processor.

@@ -76,7 +76,7 @@ class ServerNode final : public Node {
   }
 
   void halt() override { server_.reset(); }
-  void note_strain(Time now, double share) override { server_->note_strain(now, share); }
+  void note_strain(Time now, double share) override { server_->note_strain(now, {share}); }
 
   void collect() override {
     const server::Status status = server_->status();
@@ -125,7 +125,7 @@ class AccessNode final : public Node, private store::SessionStore {
   }
 
  private:
-  void note_strain(Time now, double share) override { node_->note_strain(now, share); }
+  void note_strain(Time now, double share) override { node_->note_strain(now, {share}); }
 
   void boot(std::uint64_t seed, bool restarted) override {
     const Scenario& scenario = world_.scenario;

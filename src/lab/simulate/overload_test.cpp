@@ -132,7 +132,7 @@ class Processor final : public wire::Endpoint {
   void note_strain(Time now, Duration takes) {
     if (now >= weighed_at_ + 100ms) {
       const Duration passed = now - std::exchange(weighed_at_, now);
-      node_.note_strain(now, to_seconds(std::exchange(at_work_, {})) / to_seconds(passed));
+      node_.note_strain(now, {to_seconds(std::exchange(at_work_, {})) / to_seconds(passed)});
     }
     at_work_ += takes;
   }

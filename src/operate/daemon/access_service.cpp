@@ -176,12 +176,11 @@ class AccessService final : public Service {
     enrolment_.amend(entry_in_file(shell_));
   }
   void set_budget(double streams) override { node_.set_budget(from_streams(streams)); }
-  void note_strain(Time now, double share) override {
-    node_.note_strain(now, share);
+  void note_strain(Time now, const Strain& strain) override {
+    node_.note_strain(now, strain);
     findings_.keep(now, node_.findings());
     if (status_.sessions >= kSessionsWorthHugePages) io::use_huge_pages_for_heap();
   }
-  void note_cores_used(double share) override { node_.note_cores_used(share); }
   Seconds buffered() const override { return to_stream_seconds(node_.buffered()); }
   std::vector<Seconds> take_merge_times() override { return node_.take_merge_times(); }
 

@@ -46,8 +46,7 @@ class ServerService final : public Service {
     server_.undrain();
     library_.set_leaving(false);
   }
-  void note_strain(Time now, double share) override { server_.note_strain(now, share); }
-  void note_cores_used(double share) override { server_.note_cores_used(share); }
+  void note_strain(Time now, const Strain& strain) override { server_.note_strain(now, strain); }
   void set_budget(double streams) override { server_.set_budget(from_streams(streams)); }
   void directory_changed(const std::vector<TitleId>& titles) override {
     films_.directory_changed();

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "base/core/strain.h"
 #include "base/core/title.h"
 #include "base/core/trouble.h"
 #include "protocol/transport/counters.h"
@@ -33,9 +34,7 @@ class Service {
   virtual bool hears(ServerId) const { return false; }
   virtual bool hears_peer(AccessId, Time) const { return false; }
   // The share of the time since the last call that the busiest thread ran or waited to.
-  virtual void note_strain(Time /*now*/, double /*share*/) {}
-  // The share of its cores that its cluster has filled in about the last second.
-  virtual void note_cores_used(double /*share*/) {}
+  virtual void note_strain(Time /*now*/, const Strain& /*strain*/) {}
 
   // Holds at least `trouble` (why it cannot serve; null if it can), `draining` and `drained`.
   virtual Json status(Time now) const = 0;

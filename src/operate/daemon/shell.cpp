@@ -140,7 +140,7 @@ void Shell::run(Service& service) {
   os::SiblingClocks siblings{
       {"server", "access", "store", "gateway", "recorder", "relay", "boxes", "crowd"}};
   io::Timer weigh_cores(loop_, [&](Time now) {
-    service.note_cores_used(cores_.read(now, siblings.read(), os::count_processors()));
+    cores_.read(now, siblings.read(), os::count_processors());
     weigh_cores.set(now + kWeighCoresEvery);
   });
   weigh_cores.set(started_);

@@ -63,7 +63,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         desk_(config, directory, store, reporter_, registry_, boxes_, counters_),
         sessions_(config, directory, boxes_, reporter_, store, registry_, policy_, sender_,
                   counters_),
-        gauges_(config, directory, sessions_, boxes_, sender_, policy_, cpu_, governor_),
+        gauges_(config, directory, sessions_, boxes_, sender_, policy_, governor_),
         beacon_(config.id, directory, upstream_.lost_peers(), network,
                 config.restarted ? sender_.rest_after_restart() : 0s) {
     sessions_.watch_holders(std::bind_front(&State::lacks_holders, this));
@@ -96,7 +96,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   void overwhelmed() {
     ++counters_["box_backlog_skipped"];
-    cpu_.note_backlog();
+    governor_.note_backlog();
   }
 
   // Sessions come before the sender, so that a box hears of a grant before its film.
@@ -148,7 +148,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         .drained = draining() && sessions_.size() == 0 && reporter_.is_settled() &&
                    !boxes_.awaits_leave(now),
         .busy = governor_.is_busy(),
-        .lag = to_seconds(cpu_.lag()),
+        .lag = to_seconds(governor_.delay()),
         .budget = gauges_.budget(),
         .capacity = gauges_.capacity(),
         .servers_up = links_.count_up(),
@@ -305,7 +305,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     gauges_.review(now, lag, std::max(links_.lateness(), links_.lateness_of_most_peers()));
     const Duration behind = std::max(links_.lateness(), upstream_.backlog(now));
     governor_.compare(
-        now, {.fully_booked = !policy_.has_time_for_newcomers(),
+        now, {.fully_booked = !policy_.has_time_for_newcomers(gauges_.contended_capacity()),
               .peers_have_time = policy_.peers_have_time(now),
               .late_alone = behind >= transport::Link::kTimeout && !links_.most_peers_are_late(),
               .servers_swamped = policy_.servers_are_swamped(now)});
@@ -395,7 +395,6 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   const Directory& directory_;
   wire::Network& network_;
   transport::Counters counters_;
-  transport::CpuMeter cpu_;
   capacity::Governor governor_;
   RegistryClient registry_;
   StandInClock clock_;
@@ -436,9 +435,10 @@ void AccessNode::receive_packets(Time now, Address from, const wire::Packets& pa
   state_->receive(now, from, packets);
 }
 void AccessNode::overwhelmed(Time /*now*/) { state_->overwhelmed(); }
-void AccessNode::note_cores_used(double share) { state_->gauges().note_cores_used(share); }
 
-void AccessNode::note_strain(Time now, double share) { state_->gauges().note_strain(now, share); }
+void AccessNode::note_strain(Time now, const Strain& strain) {
+  state_->gauges().note_strain(now, strain);
+}
 void AccessNode::advance(Time now) { state_->advance(now); }
 Time AccessNode::deadline() const { return state_->deadline(); }
 void AccessNode::drain(Time /*now*/) { state_->drain(); }

@@ -7,6 +7,7 @@
 
 #include "base/core/directory.h"
 #include "base/core/key_ring.h"
+#include "base/core/strain.h"
 #include "base/core/trouble.h"
 #include "protocol/transport/counters.h"
 #include "protocol/wire/lanes.h"
@@ -122,9 +123,7 @@ class AccessNode final : public wire::Endpoint {
   void undrain();
   void set_budget(Rate streams);
   // The share of the time since the last call that its busiest thread ran or waited to.
-  void note_strain(Time now, double share);
-  // About once a second: the share of its cores that its cluster has filled.
-  void note_cores_used(double share);
+  void note_strain(Time now, const Strain& strain);
   // For a node with flash: what the cluster watches most, and what this node has to add to that.
   void follow(Time now, const flash::Ranking& ranking);
   flash::Viewings take_viewings();

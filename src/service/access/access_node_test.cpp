@@ -26,7 +26,7 @@ class StrainedNode : public testing::Test {
  protected:
   void strain(double share, Duration length) {
     for (const Time until = cluster.now + length; cluster.now < until; cluster.run(100ms)) {
-      cluster.node->note_strain(cluster.now, share);
+      cluster.node->note_strain(cluster.now, {share});
     }
   }
 
@@ -66,7 +66,9 @@ TEST_F(StrainedNode, TakesNoNewcomerBeforeItIsLateUnlessItsViewersAreFew) {
 
 TEST_F(StrainedNode, TakesNoNewcomerWhileItsClusterFillsItsCores) {
   const auto fill = [this](double share, int seconds) {
-    for (; seconds > 0; --seconds, cluster.run(1s)) cluster.node->note_cores_used(share);
+    for (int left = 10 * seconds; left > 0; --left, cluster.run(100ms)) {
+      cluster.node->note_strain(cluster.now, {.cores_used = share});
+    }
   };
   for (std::uint64_t subscriber = 1; subscriber <= 100; ++subscriber) {
     cluster.viewer(subscriber, 100, 20ms);

@@ -394,6 +394,7 @@ void AdmissionControl::tidy(Time now) {
   absl::erase_if(queries_, has_lapsed);
   absl::erase_if(refused_, has_lapsed);
   waiting_room_.tidy(now);
+  flights_.tidy(now);
 }
 
 }  // namespace kvod::access

@@ -6,6 +6,7 @@
 
 #include "service/access/admission_verdict.h"
 #include "service/access/boxes.h"
+#include "service/access/flight_budget.h"
 #include "service/access/grant_lookup.h"
 #include "service/access/grants.h"
 #include "service/access/open_grants.h"
@@ -97,6 +98,7 @@ class AdmissionControl {
 
   void remember(Time now, const Session& session, Ending ending);
   void tidy(Time now);
+  FlightBudget& flights() { return flights_; }
   WaitingRoom& waiting_room() { return waiting_room_; }
 
  private:
@@ -174,6 +176,7 @@ class AdmissionControl {
   absl::flat_hash_map<ScreenId, Query> queries_;
   absl::flat_hash_map<ScreenId, Refused> refused_;
   WaitingRoom waiting_room_;
+  FlightBudget flights_;
   Answers answers_;
 };
 

@@ -3,11 +3,6 @@
 namespace kvod::access {
 namespace {
 
-// What a late node may lease beyond what it has, for each viewer. Alone, it must start its starved
-// boxes before they starve again. In a hub they flee, and each flight is a start at a peer.
-constexpr Rate kMoreStreamsAlone = from_streams(0.05);
-constexpr Rate kStartsAlone = from_streams(0.15);
-constexpr Rate kStartsInAHub = from_streams(0.03);
 constexpr Duration kHoldUp = std::chrono::milliseconds(10);
 
 Rate lasting_of(const sharing::AccessFigures& figures) {
@@ -31,13 +26,12 @@ sharing::AccessLimits limits_of(const Config& config, const Directory& directory
 
 Gauges::Gauges(const Config& config, const Directory& directory, const Sessions& sessions,
                Boxes& boxes, transport::Sender& sender, sharing::AccessPolicy& policy,
-               transport::CpuMeter& cpu, capacity::Governor& governor)
+               capacity::Governor& governor)
     : config_(config),
       directory_(directory),
       sessions_(sessions),
       sender_(sender),
       policy_(policy),
-      cpu_(cpu),
       governor_(governor),
       link_(config.streams, EchoPanel::kQuorum, EchoPanel::kMembers),
       intake_(config.streams),
@@ -51,27 +45,17 @@ void Gauges::set_budget(Rate streams) {
   intake_.set_budget(streams);
 }
 
-void Gauges::note_strain(Time now, double strain) {
+void Gauges::note_strain(Time now, const Strain& strain) {
   const sharing::AccessFigures figures = policy_.figures(now);
+  const Seconds waited = figures.waited.at(raw(sharing::WaitCause::kBookedTime));
   processors_.note(
       now, strain,
       {.work = capacity::work_of(sessions_.size(), lasting_of(figures), figures.starting_streams),
        .viewers = sessions_.size(),
        .away = figures.away_streams,
-       .late = cpu_.is_late(),
-       .rushed = figures.rushed});
-}
-
-capacity::Allowance allowance_when_spent(Rate lasting, std::size_t sessions, std::size_t peers) {
-  const auto viewers = static_cast<double>(sessions);
-  return {.reserved = lasting + (peers == 0 ? kMoreStreamsAlone * viewers : Rate{}),
-          .with_starts = lasting + (peers == 0 ? kStartsAlone : kStartsInAHub) * viewers};
-}
-
-capacity::Allowance Gauges::allowance(Time now) const {
-  if (!governor_.holds_starts()) return {};
-  return allowance_when_spent(lasting_of(policy_.figures(now)), sessions_.size(),
-                              limits_.peers.size());
+       .late = governor_.is_late(),
+       .rushed = figures.rushed,
+       .holds_controls = std::exchange(waited_for_time_, waited) < waited});
 }
 
 void Gauges::recall_findings(Time now) {
@@ -93,37 +77,28 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   use.some_are_spared = panel_.some_are_spared();
   use.viewers_wait = link_.finding() && policy_.figures(now).waiting_controls > 0;
   transport::LinkMeter::Orders orders = link_.advance(now, use, panel_.witnesses());
-  cpu_.note_lag(std::max(lag, sender_.lateness(now)));
-  if (cpu_.is_late()) {
-    cpu_.lower({limits_.streams, policy_.figures(now).free_in_fair_share, sessions_.size(),
-                policy_.peers_have_time(now), processors_.is_spent()});
-  }
-  governor_.review(now, {.lag = lag,
-                         .held_up = lateness,
-                         .crowd = sessions_.size() >= transport::CpuMeter::kCrowd,
-                         .late = cpu_.is_late(),
-                         .limited = cpu_.is_limited(),
-                         .strained = processors_.is_strained(),
-                         .spent = processors_.is_spent(),
-                         .misses_pictures = sender_.arrears().misses_pictures(now),
-                         .loses_ground = sender_.arrears().grow(now),
-                         .sends_on_time = sender_.arrears().are_slight(now)});
-  if (governor_.sheds_streams(now)) {
-    cpu_.shed(lasting_of(policy_.figures(now)), capacity::Governor::length_of_beat(lag));
-  }
-  if (governor_.takes_streams_back()) cpu_.take_back();
-  const capacity::Allowance allowance = this->allowance(now);
-  orders.padding = std::min({orders.padding, processors_.capacity(), allowance.with_starts});
+  const sharing::AccessFigures figures = policy_.figures(now);
+  governor_.review(now,
+                   {.lag = lag,
+                    .delay = sender_.lateness(now),
+                    .held_up = lateness,
+                    .film = sender_.arrears().timeliness(now)},
+                   processors_,
+                   {.crowd = sessions_.size(),
+                    .streams = limits_.streams,
+                    .lasting = lasting_of(figures),
+                    .free = figures.free_in_fair_share});
+  orders.padding = std::min({orders.padding, processors_.capacity(), governor_.limit().starts});
   // A start on more film gives its box time to reach a peer, and with none it is only later.
   orders.in_doubt = orders.in_doubt && !is_alone();
   // The sender keeps the link's pace, since a late node must send much in each of its few turns.
   sender_.follow(orders);
   sender_.ration(governor_.rations_film(now));
   sharing::AccessLimits limits = limits_of(config_, directory_);
-  limits.streams = std::min(orders.capacity, cpu_.capacity());
+  limits.streams = std::min(orders.capacity, governor_.limit().streams);
   limits.impairment = std::max(Rate{}, config_.streams - limits.streams);
   limits.processors = processors_.capacity();
-  limits.allowance = allowance;
+  limits.starts = governor_.limit().starts;
   limits.intake = intake_.for_feeds(now);
   limits.short_of_time = governor_.is_short_of_time();
   limits.held_up = governor_.delays_film(now);
@@ -143,7 +118,7 @@ void Gauges::review_intake(Time now, const transport::IntakeMeter::Use& use, boo
 }
 
 Troubles Gauges::troubles() const {
-  return joined({link_.troubles(), intake_.troubles(), cpu_.troubles()});
+  return joined({link_.troubles(), intake_.troubles(), governor_.troubles()});
 }
 
 }  // namespace kvod::access

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "protocol/transport/link/links.h"
-#include "protocol/transport/measure/cpu_meter.h"
 #include "protocol/transport/measure/intake_meter.h"
 #include "service/access/echo_panel.h"
 #include "service/access/intake_shares.h"
@@ -11,16 +10,13 @@
 namespace kvod::access {
 
 sharing::AccessLimits limits_of(const Config& config, const Directory& directory);
-// What a node may lease while it is late and has no processor time left. `lasting` is leased now.
-capacity::Allowance allowance_when_spent(Rate lasting, std::size_t sessions, std::size_t peers);
 
 // What an access node can really send and take in: the least of its budget, its link and its
 // processor. It keeps the sender and policy within that.
 class Gauges {
  public:
   Gauges(const Config& config, const Directory& directory, const Sessions& sessions, Boxes& boxes,
-         transport::Sender& sender, sharing::AccessPolicy& policy, transport::CpuMeter& cpu,
-         capacity::Governor& governor);
+         transport::Sender& sender, sharing::AccessPolicy& policy, capacity::Governor& governor);
 
   void set_budget(Rate streams);
   // Every 50 ms or so. `lag`: how long after its time this call has come.
@@ -30,33 +26,32 @@ class Gauges {
   // tell them of a queue that is not theirs.
   void review_intake(Time now, const transport::IntakeMeter::Use& use, bool most_lose_film,
                      IntakeShares& shares, transport::Links& links);
-  void note_strain(Time now, double strain);
-  void note_cores_used(double share) { governor_.note_cores_used(share); }
+  void note_strain(Time now, const Strain& strain);
   EchoPanel& panel() { return panel_; }
   const EchoPanel& panel() const { return panel_; }
 
   Rate budget() const { return config_.streams; }
   Rate capacity() const { return limits_.streams; }
+  Rate contended_capacity() const { return processors_.contended_capacity(); }
   bool is_alone() const { return limits_.peers.empty(); }
   Findings findings() const;
   Troubles troubles() const;
 
  private:
   void recall_findings(Time now);
-  capacity::Allowance allowance(Time now) const;
 
   Config config_;
   const Directory& directory_;
   const Sessions& sessions_;
   transport::Sender& sender_;
   sharing::AccessPolicy& policy_;
-  transport::CpuMeter& cpu_;
   capacity::Governor& governor_;
   capacity::ProcessorMeter processors_;
   transport::LinkMeter link_;
   transport::IntakeMeter intake_;
   EchoPanel panel_;
   sharing::AccessLimits limits_;  // that policy was last given
+  Seconds waited_for_time_ = 0;   // by controls, when the strain was last noted
 };
 
 }  // namespace kvod::access

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/transport/measure/cpu_meter.h"
 #include "service/access/test_node.h"
+#include "service/capacity/governor.h"
 
 namespace kvod::access::test {
 namespace {
@@ -72,7 +72,7 @@ TEST_F(LateNode, SeldomRepeatsItselfToABoxThatItDoesNotHear) {
   run(200ms);
   const auto repeats_in_a_second = [&](double strain) {
     const int before = box.statuses;
-    for (const Time until = now + 1s; now < until; run(100ms)) node->note_strain(now, strain);
+    for (const Time until = now + 1s; now < until; run(100ms)) node->note_strain(now, {strain});
     return box.statuses - before;
   };
   EXPECT_GE(repeats_in_a_second(0.1), 20) << "one with time to spare mends a loss at once";
@@ -99,10 +99,10 @@ class StrainedServers : public Node {
     run(1s);
     for (int each = 1; each <= kViewers; ++each) viewer(each, 50 * each, 50ms);
     run(2s);
-    ASSERT_GE(status().sessions, transport::CpuMeter::kCrowd);
+    ASSERT_GE(status().sessions, capacity::Governor::kCrowd);
     for (Server& server : servers) turns_.emplace_back(server, 45ms);
     for (const Time until = now + 10s; now < until; run(100ms)) {
-      for (Server& server : servers) server.logic.note_strain(now, 1);
+      for (Server& server : servers) server.logic.note_strain(now, {1});
       was_short_of_time_ |= boxes.front().beacon.busy();
     }
   }

@@ -26,6 +26,16 @@ bool Sessions::should_try_peer(Time now, const wire::Want& newcomer) const {
 void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& want,
                      const Title& title, AdmissionControl::Door door) {
   const ScreenId screen = caller.claim.screen_id();
+  // While a peer is lost, any box may be one of its orphans.
+  const bool flees = want.on_trial() && !want.homecoming() && want.has_current() &&
+                     std::ranges::none_of(standbys_.hub().nodes(), [&](const auto& peer) {
+                       return is_lost_(now, AccessId{peer.id()});
+                     });
+  const bool has_time = !governor_.is_short_of_time() && governor_.admits_newcomers();
+  if (flees && !has_time && !admission_.flights().admits(now, screen)) {
+    ++counters_["flights_put_off"];
+    return turn_away(caller, want.session(), std::nullopt);
+  }
   const auto shown = boxes_.signer().verify(want.ticket(), screen, title.edition_id());
   const auth::Grant claimed = grant_for(want, shown ? &*shown : nullptr, true, boxes_.date(now));
   const store::SessionName name{screen.first, claimed.session, claimed.began};
@@ -64,6 +74,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
       return turn_away(caller, want.session(), std::nullopt);
     }
     Session& session = open(now, caller, want, title, *accept);
+    if (flees) admission_.flights().count(now, screen, size());
     if (!shown) reporter_.note_new(now, session);
     // Its player may take no film, and the close of the session before must not end the viewing.
     if (accept->takes_up_stored_viewing) reporter_.store_grant(now, session);

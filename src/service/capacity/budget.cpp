@@ -28,19 +28,14 @@ bool Budget::admits(Priority priority, Rate before) const {
   // What a failure has missed is leased again beside the streams that go on, for a few seconds.
   const Rate catching_up =
       priority == Priority::kFailover ? (headroom() - kLeastHeadroom) / 2 : Rate{};
-  const Rate most = priority == Priority::kFailover
-                        ? ceiling(priority) + catching_up
-                        : std::min(ceiling(priority), allowance_.reserved);
-  return reserved() <= std::max(before, most) + kRounding;
+  return reserved() <= std::max(before, ceiling(priority) + catching_up) + kRounding;
 }
 
 bool Budget::is_overdrawn() const { return reserved() + starting() > streams_ + kRounding; }
 
 Rate Budget::unleased() const {
-  return std::min(streams_, allowance_.with_starts) - reserved() - starting();
+  return std::min(streams_ - reserved(), most_starting_) - starting();
 }
-
-Rate Budget::affordable() const { return std::min(unleased(), allowance_.reserved - reserved()); }
 
 // A tiny node that is full has no more than its headroom, and must still be able to start.
 bool Budget::can_start(StartRate rate) const {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "service/capacity/allowance.h"
 #include "service/capacity/ledger.h"
 #include "service/capacity/priority.h"
 
@@ -42,7 +41,8 @@ class Budget {
 
   void advance(Time now);
   void set_streams(Rate streams) { streams_ = streams; }
-  void set_allowance(Allowance allowance) { allowance_ = allowance; }
+  // A node that is late can afford only so many streams of starts. Those that are leased stand.
+  void limit_starts(Rate streams) { most_starting_ = streams; }
   // Controls may use `yielding` of it.
   void keep_for_failure(Rate streams, Rate yielding = {}) {
     for_failure_ = streams;
@@ -72,8 +72,8 @@ class Budget {
   Rate streams() const { return streams_; }
   Rate reserved() const { return lasting_.peak(); }
   Rate starting() const { return starts_.peak(); }
-  // What is neither leased nor beyond the allowance.
-  Rate affordable() const;
+  // What starts could still lease.
+  Rate unleased() const;
   Rate ceiling(Priority priority) const;
   Rate free_for(Priority priority) const { return ceiling(priority) - reserved(); }
   Rate pool() const { return pool_of(streams_ - for_failure_); }
@@ -84,10 +84,9 @@ class Budget {
  private:
   Rate headroom() const;
   Rate start_rate(Rate most) const;
-  Rate unleased() const;
 
   Rate streams_;
-  Allowance allowance_;
+  Rate most_starting_ = Rate::unlimited();
   Margins margins_;
   Rate for_failure_;
   Rate yielding_;

@@ -3,6 +3,9 @@
 #include <cstdint>
 
 #include "base/core/time.h"
+#include "base/core/trouble.h"
+#include "service/capacity/processor_meter.h"
+#include "service/capacity/timeliness.h"
 
 namespace kvod::capacity {
 
@@ -10,25 +13,44 @@ namespace kvod::capacity {
 // The door, the queue of controls, the sender and the beacon all ask here.
 //
 // A node that is short of time begins nothing that it cannot finish, and sends nothing that cannot
-// be shown. journal/short-of-time.md says what each part of that rule gains.
+// be shown. journal/one-governor.md says what each part of that rule gains.
 class Governor {
  public:
   static constexpr Duration kBeat = std::chrono::milliseconds(50);
-  // What a beat that came so late counts for. One long hold-up counts for little, since it is over.
-  static Duration length_of_beat(Duration lag);
+  // With fewer viewers or streams, only its strain can show that it is they that hold a node up.
+  static constexpr std::size_t kCrowd = 100;
+
+  enum class Role : bool { kAccess, kServer };
+
+  // Each gives up all that the one before it does.
+  enum class State : std::uint8_t {
+    kPunctual,
+    kCatchingUp,  // it or its servers have been held up: what can wait does
+    kBusy,        // it does not keep up: it takes on little more
+    kOverloaded,  // for longer than a hiccup lasts: it takes no newcomer
+    kRecovering,  // it has stopped below its load, and takes that back as its film allows
+    kShedding,    // its film misses its pictures: the newest viewers lose their streams
+  };
+
+  // What may be leased. What has been leased within `streams` stands.
+  struct Limit {
+    Rate streams = Rate::unlimited();
+    Rate starts = Rate::unlimited();  // by controls and newcomers
+  };
 
   // What the node's meters say at one beat.
   struct Signs {
-    Duration lag{};         // how long after its time this beat has come
-    Duration held_up{};     // the longest of late, for the node or for most of its servers
-    bool crowd = false;     // it has enough viewers or streams for a hold-up to leave a backlog
-    bool late = false;      // its timers are, beat after beat
-    bool limited = false;   // it has given up streams because they were
-    bool strained = false;  // its busiest thread has next to no time to spare
-    bool spent = false;     // and its own viewers may be the cause
-    bool misses_pictures = false;  // much of its film has yet to go when it should be shown
-    bool loses_ground = false;     // more film falls due than it sends
-    bool sends_on_time = false;    // nearly all of its film
+    Duration lag{};      // how long after its time this beat has come
+    Duration delay{};    // how long other work waits, such as lanes and unread frames
+    Duration held_up{};  // the longest of late, for the node or for most of its servers
+    Timeliness film;
+  };
+
+  struct Load {
+    std::size_t crowd = 0;  // its viewers, or a server's streams
+    Rate streams;           // that it may lease now
+    Rate lasting;
+    Rate free;  // beside the room for a failure
   };
 
   // How the node stands beside the rest of the cluster.
@@ -39,59 +61,73 @@ class Governor {
     bool servers_swamped = false;  // they cannot start all the streams that pictures wait for
   };
 
-  void review(Time now, const Signs& signs);
-  // Follows each review.
+  explicit Governor(Role role = Role::kAccess) : role_(role) {}
+
+  void review(Time now, const Signs& signs, const ProcessorMeter& processors, const Load& load);
+  // Follows each review, once the node's books have the new limit.
   void compare(Time now, const Neighbors& neighbors);
-  // About once a second: the share of the node's cores that its whole cluster has filled.
-  void note_cores_used(double share);
   // The process has stood still for so long, and those whom it serves have waited for it.
   void stood_still(Time now, Duration pause);
+  // It has not kept up with its messages, however punctual its timers are.
+  void note_backlog();
 
+  State state() const { return state_; }
+  const Limit& limit() const { return limit_; }
+  Duration delay() const { return delay_; }
+  Troubles troubles() const;
+
+  // Its work waits, beat after beat.
+  bool is_late() const;
+  bool has_crowd() const { return crowd_; }
   // The node drops stale requests, leaves its sharing as it is, and takes no guest whose own node
   // is alive.
-  bool is_short_of_time() const { return pace_ != Pace::kPunctual; }
+  bool is_short_of_time() const { return state_ >= State::kCatchingUp; }
+  bool is_busy() const { return state_ >= State::kBusy; }
+  bool admits_homecomings() const { return state_ < State::kOverloaded; }
+  bool admits_newcomers() const;
   // Film that a box lacks is likely on its way, so the box keeps its ride if it asks again.
   bool delays_film(Time now) const;
   // Film that seems lost on its way here is likely in a queue, so no server is blamed for it.
-  bool excuses_servers() const { return rations_asks() || pace_ == Pace::kCatchingUp; }
+  bool excuses_servers() const { return rations_asks() || state_ == State::kCatchingUp; }
   // To ask for all that seems lost would make the node or its servers later still.
-  bool rations_asks() const { return signs_.late || is_held_up(); }
-  bool is_busy() const { return pace_ >= Pace::kBusy; }
+  bool rations_asks() const { return is_late() || is_held_up(); }
+  // Not all film can be sent, so the sender chooses that which will be of most use.
+  bool rations_film(Time now) const;
   // Of time, or of the servers' starts. A box that moved would only take more of what is short.
   bool peers_are_short_too() const {
     return is_short_of_time() ? !neighbors_.peers_have_time : neighbors_.servers_swamped;
   }
-
-  bool admits_homecomings() const { return pace_ != Pace::kOverloaded; }
-  bool admits_newcomers() const;
-  // Controls wait, with their pictures playing, and begin one at a time.
-  bool holds_starts() const { return signs_.late && signs_.spent; }
-  // Not all film can be sent, so the sender chooses that which will be of most use.
-  bool rations_film(Time now) const;
-  // Not even that is enough, here or at the servers. The newest viewers give up their streams, and
-  // wait for them as after a failure, so that the rest have all of their film.
-  bool sheds_streams(Time now) const;
-  bool takes_streams_back() const;
   // Patience is for lateness that is shared. A node that stays late by itself stands aside, so that
   // its boxes leave as they would a dead one, while they still have film in hand.
   bool stands_aside(Time now) const { return now < aside_until_; }
 
  private:
-  enum class Pace : std::uint8_t {
-    kPunctual,
-    kCatchingUp,  // it has been held up with a crowd
-    kBusy,        // it does not keep up
-    kOverloaded,  // and has not for longer than a hiccup lasts
-  };
-
-  Pace judge(Time now) const;
+  void hold_streams(const Load& load);
+  void ease_streams();
+  void stop_at(Rate lasting);
+  void shed(Rate lasting, Duration beat);
+  void take_back(Duration elapsed);
+  bool is_saturated(Time now) const;
+  bool must_shed(Time now) const;
+  bool may_take_back() const;
+  State judge(Time now) const;
+  bool is_limited() const { return limit_.streams != Rate::unlimited(); }
+  bool has_shed() const { return shed_from_ > Rate{}; }
   bool is_held_up() const;
 
-  Pace pace_ = Pace::kPunctual;
+  Role role_;
+  State state_ = State::kPunctual;
+  Limit limit_;
   Signs signs_;
   Neighbors neighbors_;
-  Duration short_for_{};   // grows while the node is late or strained, and shrinks otherwise
-  double cores_used_ = 0;  // the mean of the last few seconds
+  bool spent_ = false;  // its busiest thread has no time to spare, and its viewers may be the cause
+  bool crowd_ = false;  // it has enough viewers or streams for a hold-up to leave a backlog
+  bool cores_full_ = false;
+  Duration delay_{};      // the mean of the last few beats
+  Duration short_for_{};  // grows while the node is late or strained, and shrinks otherwise
+  Rate carried_;          // the streams that it last sent on time
+  Rate held_at_;          // the limit when it was last late
+  Rate shed_from_;        // zero once it has taken all back
   Time catches_up_until_ = Time::min();
   Time straggles_since_ = kNever;
   Time aside_until_{};

@@ -10,19 +10,15 @@ namespace {
 constexpr Seconds kBriefly = 0.4;
 // Whoever is let in during a lull stays, so a peak fades only over this long.
 constexpr Seconds kPeakFades = 5;
-// A hiccup that takes under half of these three seconds does not move their median.
-constexpr std::size_t kSamples = 30;
+constexpr Seconds kCoresFollowIn = 2.5;
 constexpr double kStepBetweenPoints = 1.1;
 
 // So much strain may be no more than the cost of waking up, and says nothing of the work.
 constexpr double kIdle = 0.2;
-constexpr double kSpent = 0.85;
 constexpr double kFull = 0.95;
 // A loop that wakes every millisecond was measured at 0.35, and no loop wakes more often.
 constexpr double kMostOverhead = 0.35;
 constexpr double kLeastShareForWork = 0.3;
-// With fewer viewers, it is not they that keep a node at work.
-constexpr std::size_t kFewest = 32;
 constexpr double kFarFromCapacity = 6;
 constexpr Duration kTimeToHearOfViewers = std::chrono::seconds(10);
 
@@ -43,28 +39,37 @@ Value median_of(const Points& points, Value Point::* member) {
 
 }  // namespace
 
-void ProcessorMeter::note(Time now, double strain, const Load& load) {
-  const Seconds elapsed = to_seconds(now - std::exchange(noted_at_, now));
+void ProcessorMeter::note(Time now, const Strain& strain, const Load& load) {
+  const Seconds elapsed = std::min(to_seconds(now - std::exchange(noted_at_, now)), kBriefly);
+  const double with_waits = std::min(strain.with_waits(), 1.0);
   // Threads that wait for each other, or are stopped, neither run nor wait for a processor.
-  blend(strain_, load.late && strain > kIdle / 2 ? 1 : std::min(strain, 1.0), elapsed, kBriefly);
-  spent_ = is_strained() && load.viewers >= kFewest;
+  blend(strain_, load.late && with_waits > kIdle / 2 ? 1 : with_waits, elapsed, kBriefly);
+  blend(cores_used_, strain.cores_used, elapsed, kCoresFollowIn);
+  viewers_ = load.viewers;
   // A late node is doing the work of an earlier time, so its strain says nothing of the present's.
   // Nor does a rush's, which takes all the time that was kept for it and then is over.
   if (load.late || load.rushed) return;
-  follow_peak({load.work, std::min(strain, 1.0)}, elapsed);
+  running_.follow(load.work, std::min(strain.running, 1.0), elapsed);
+  with_waits_.follow(load.work, with_waits, elapsed);
   // A node that is idle because its viewers have yet to come back has proved nothing.
   if (now < recalled_until_ || load.away > load.work) return;
-  if (load.viewers < kFewest || strain_ < kIdle || peak_.strain < kIdle) {
-    capacity_ = kAmpleProcessors;
-  } else {
-    const double fixed = overhead();
-    capacity_ = std::min(kAmpleProcessors, peak_.work * (kFull - fixed) / (peak_.strain - fixed));
-  }
+  const bool is_idle = load.viewers < kFewestThatStrain || strain_ < kIdle;
+  // Controls that wait cost time and count as no work. If that lowered the capacity, more would
+  // wait.
+  const Rate least = load.holds_controls ? capacity_ : Rate{};
+  capacity_ = std::max(least, is_idle ? kAmpleProcessors : running_.capacity());
+  contended_ = is_idle ? kAmpleProcessors : with_waits_.capacity();
 }
 
-void ProcessorMeter::follow_peak(Point sample, Seconds elapsed) {
-  samples_.push_back(sample);
-  if (samples_.size() > kSamples) samples_.pop_front();
+Rate ProcessorMeter::Curve::capacity() const {
+  if (peak_.strain < kIdle) return kAmpleProcessors;
+  const double fixed = overhead();
+  return std::min(kAmpleProcessors, peak_.work * (kFull - fixed) / (peak_.strain - fixed));
+}
+
+void ProcessorMeter::Curve::follow(Rate work, double strain, Seconds elapsed) {
+  samples_.pop_front();
+  samples_.push_back({work, strain});
   const Point usual{median_of(samples_, &Point::work), median_of(samples_, &Point::strain)};
   blend(peak_.work, usual.work, elapsed, usual.work > peak_.work ? kBriefly : kPeakFades);
   blend(peak_.strain, usual.strain, elapsed, usual.strain > peak_.strain ? kBriefly : kPeakFades);
@@ -74,7 +79,7 @@ void ProcessorMeter::follow_peak(Point sample, Seconds elapsed) {
 }
 
 // Where the line through the present and a point of half its work would meet no work at all.
-double ProcessorMeter::overhead() const {
+double ProcessorMeter::Curve::overhead() const {
   const auto beyond = std::ranges::upper_bound(earlier_, peak_.work / 2, {}, &Point::work);
   if (beyond == earlier_.begin()) return 0;
   const Point& half = *std::prev(beyond);
@@ -91,12 +96,10 @@ void ProcessorMeter::recall(Time now, Rate capacity) {
 // It is rounded, so that a file that keeps it seldom changes.
 std::optional<Rate> ProcessorMeter::finding() const {
   const bool is_recalled = noted_at_ < recalled_until_;
-  if (!is_recalled && capacity_ > kFarFromCapacity * peak_.work) return std::nullopt;
+  if (!is_recalled && capacity_ > kFarFromCapacity * running_.work()) return std::nullopt;
   constexpr double kStepsInADoubling = 8;
   const double steps = std::round(kStepsInADoubling * std::log2(to_streams(capacity_)));
   return from_streams(std::exp2(steps / kStepsInADoubling));
 }
-
-bool ProcessorMeter::is_strained() const { return strain_ > kSpent; }
 
 }  // namespace kvod::capacity

@@ -15,7 +15,7 @@ class Processors : public testing::Test {
     return {.work = from_streams(work), .viewers = static_cast<std::size_t>(work)};
   }
   void bear(double strain, const ProcessorMeter::Load& load, Duration length = 20s) {
-    for (const Time until = now + length; now < until;) meter.note(now += 100ms, strain, load);
+    for (const Time until = now + length; now < until;) meter.note(now += 100ms, {strain}, load);
   }
   // The work grows evenly for 40 s, and each reading of the strain is up to `noise` out.
   void ramp(double to, double overhead, double full_at, double noise = 0) {
@@ -54,7 +54,7 @@ TEST_F(Processors, AreNotMisjudgedAfterAHiccup) {
   ProcessorMeter::Load late = load_of(3000);
   late.late = true;
   bear(1, late, 4s);
-  EXPECT_TRUE(meter.is_spent());
+  EXPECT_GT(meter.strain(), 0.9);
   bear(1, load_of(3000), 1s);
   EXPECT_NEAR(capacity(), 6000, 100);
 }
@@ -72,6 +72,28 @@ TEST_F(Processors, CanDoLessWithinSecondsOfOtherWorkTakingThem) {
   ramp(3000, 0.1, 9000);
   bear(0.8, load_of(3000), 3s);
   EXPECT_LT(capacity(), 3700);
+}
+
+TEST_F(Processors, AreNotMisjudgedAfterAHiccupAsTheProcessStarts) {
+  bear(1, load_of(100), 1400ms);
+  EXPECT_EQ(meter.contended_capacity(), kAmpleProcessors);
+}
+
+TEST_F(Processors, DoAsMuchWhenTheirThreadsWaitForCoresThoughTheDoorAllowsForIt) {
+  ramp(3000, 0.1, 9000);
+  const double before = capacity();
+  for (int step = 0; step < 100; ++step) meter.note(now += 100ms, {0.38, 0.62}, load_of(3000));
+  EXPECT_NEAR(capacity(), before, before / 20);
+  EXPECT_LT(to_streams(meter.contended_capacity()), 3000);
+}
+
+TEST_F(Processors, DoNoLessForTheStrainOfControlsThatWaitForThem) {
+  ramp(3000, 0.1, 4000);
+  const double before = capacity();
+  ProcessorMeter::Load storm = load_of(3000);
+  storm.holds_controls = true;
+  bear(1, storm);
+  EXPECT_GE(capacity(), before);
 }
 
 TEST_F(Processors, LetNoCrowdInDuringALull) {

@@ -34,26 +34,31 @@ void Gauges::echoed(Time now, transport::Links::PeerId node, const transport::Li
   link_.hear_echo(now, echo.sent_at, echo.delay, delays_[node]);
 }
 
-void Gauges::note_strain(Time now, double strain) {
+void Gauges::note_strain(Time now, const Strain& strain) {
   const Rate reserved = policy_.load().reserved;
-  processors_.note(now, strain,
-                   {.work = reserved, .viewers = streams_in(reserved), .late = cpu_.is_late()});
+  processors_.note(
+      now, strain,
+      {.work = reserved, .viewers = streams_in(reserved), .late = governor_.is_late()});
 }
 
-void Gauges::govern(Time now, Duration lag) {
-  const Rate lasting = policy_.load().lasting;
-  const bool crowd = streams_in(lasting) >= transport::CpuMeter::kCrowd || processors_.is_spent();
+void Gauges::govern(Time now, Duration lag, const transport::Links& links) {
+  const sharing::Load load = policy_.load();
+  const Rate lasting = load.lasting;
   // A long turn of a server that is overloaded already is no standstill, and nobody has waited.
-  if (crowd && lag >= to_duration(sharing::kLead) && !governor_.rations_film(now)) {
+  if (governor_.has_crowd() && lag >= to_duration(sharing::kLead) && !governor_.rations_film(now)) {
     governor_.stood_still(now, lag);
   }
-  governor_.review(now, {.lag = lag,
-                         .crowd = crowd,
-                         .late = cpu_.is_late(),
-                         .limited = cpu_.is_limited(),
-                         .strained = processors_.is_strained(),
-                         .spent = processors_.is_spent(),
-                         .misses_pictures = sender_.arrears().misses_pictures(now)});
+  // A saturated server still has short turns, so its timers hide how far behind it is.
+  governor_.review(now,
+                   {.lag = lag,
+                    .delay = std::max(sender_.lateness(now), links.longest_unread()),
+                    .film = sender_.arrears().timeliness(now)},
+                   processors_,
+                   {.crowd = streams_in(load.reserved),
+                    .streams = load.capacity,
+                    .lasting = lasting,
+                    .free = policy_.unbooked()});
+  const bool crowd = governor_.has_crowd();
   // If other servers fail, this one takes its part of their streams.
   const auto servers = static_cast<double>(directory_.servers.size());
   const Rate after_a_failure =
@@ -75,32 +80,15 @@ void Gauges::advance(Time now, Duration lag, transport::Links& links) {
     narrow_end_ = End::kNodes;
   }
   disk_.advance(now);
-  // A saturated server still has short turns, so its timers hide how far behind it is.
-  cpu_.note_lag(std::max({lag, sender_.lateness(now), links.longest_unread()}));
-  if (cpu_.is_late()) {
-    const sharing::Load load = policy_.load();
-    // Servers do not hear each other. If the access nodes are late too, so are the other servers.
-    const bool peers_have_time = directory_.servers.size() > 1 && !links.most_peers_are_late() &&
-                                 !links.most_peers_find_others_late();
-    // Viewers who were shed must be able to come back, though every server is a little late.
-    const bool may_grow = !peers_have_time && load.lasting < processors_.capacity() &&
-                          sender_.arrears().are_slight(now);
-    cpu_.lower({.streams = load.capacity,
-                .free = policy_.unbooked(),
-                .crowd = streams_in(load.reserved),
-                .peers_have_time = peers_have_time,
-                .strains_it = processors_.is_spent(),
-                .may_grow = may_grow});
-  }
-  govern(now, lag);
+  govern(now, lag, links);
   // Access nodes would take a server with short turns for punctual, and ask it for ever more.
-  if (governor_.rations_film(now) && sender_.arrears().are_general(now)) {
+  if (governor_.rations_film(now) && sender_.arrears().timeliness(now).behind) {
     links.note_lag(now, kLagOfLateFilm);
   }
   sender_.follow(orders);
   sender_.ration(governor_.rations_film(now));
-  const Rate streams =
-      std::min({orders.capacity, cpu_.capacity(), from_streams(disk_.capacity() / stream_bytes_)});
+  const Rate streams = std::min(
+      {orders.capacity, governor_.limit().streams, from_streams(disk_.capacity() / stream_bytes_)});
   const sharing::ServerLimits limits{streams, static_cast<int>(directory_.servers.size()),
                                      std::max(Rate{}, budget_ - streams),
                                      governor_.admits_newcomers(), FailureDomains(directory_)};
@@ -113,7 +101,7 @@ Troubles Gauges::troubles() const {
     of_link.front().sentence +=
         ". With one server and one access node, the narrow link may be the node's";
   }
-  return joined({of_link, disk_.troubles(), cpu_.troubles()});
+  return joined({of_link, disk_.troubles(), governor_.troubles()});
 }
 
 }  // namespace kvod::server

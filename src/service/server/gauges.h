@@ -3,7 +3,6 @@
 #include <map>
 
 #include "protocol/transport/link/links.h"
-#include "protocol/transport/measure/cpu_meter.h"
 #include "protocol/transport/send/sender.h"
 #include "service/capacity/governor.h"
 #include "service/capacity/processor_meter.h"
@@ -22,8 +21,7 @@ class Gauges {
   void set_budget(Rate streams);
   void echoed(Time now, transport::Links::PeerId node, const transport::Link::Echo& echo);
   void forget(transport::Links::PeerId node) { delays_.erase(node); }
-  void note_strain(Time now, double strain);
-  void note_cores_used(double share) { governor_.note_cores_used(share); }
+  void note_strain(Time now, const Strain& strain);
   // `lag`: how long after its time this call has come.
   void advance(Time now, Duration lag, transport::Links& links);
 
@@ -35,7 +33,7 @@ class Gauges {
  private:
   enum class End : std::uint8_t { kOwn, kNodes, kEither };  // of the paths to the access nodes
 
-  void govern(Time now, Duration lag);
+  void govern(Time now, Duration lag, const transport::Links& links);
 
   const Directory& directory_;
   transport::Sender& sender_;
@@ -44,9 +42,8 @@ class Gauges {
   double stream_bytes_;
   Rate budget_;
   transport::LinkMeter link_;
-  transport::CpuMeter cpu_;
   capacity::ProcessorMeter processors_;
-  capacity::Governor governor_;
+  capacity::Governor governor_{capacity::Governor::Role::kServer};
   std::map<transport::Links::PeerId, transport::UsualDelay> delays_;
   sharing::ServerLimits limits_;  // that policy was last given
   End narrow_end_ = End::kOwn;    // if the link's meter finds one

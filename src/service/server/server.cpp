@@ -293,9 +293,10 @@ void Server::receive(Time now, Address from, ByteView datagram) {
 void Server::advance(Time now) { state_->advance(now); }
 Time Server::deadline() const { return state_->deadline(); }
 void Server::drain(Time now) { state_->drain(now); }
-void Server::note_cores_used(double share) { state_->gauges().note_cores_used(share); }
 
-void Server::note_strain(Time now, double share) { state_->gauges().note_strain(now, share); }
+void Server::note_strain(Time now, const Strain& strain) {
+  state_->gauges().note_strain(now, strain);
+}
 void Server::undrain() { state_->undrain(); }
 void Server::set_budget(Rate streams) { state_->gauges().set_budget(streams); }
 Troubles Server::troubles() const { return state_->troubles(); }

@@ -5,6 +5,7 @@
 
 #include "base/core/directory.h"
 #include "base/core/key_ring.h"
+#include "base/core/strain.h"
 #include "base/core/trouble.h"
 #include "film/media/shelf.h"
 #include "protocol/auth/grant.h"
@@ -57,9 +58,7 @@ class Server final : public wire::Endpoint {
   void drain(Time now);
   void undrain();
   // The share of the time since the last call for which the busiest thread ran or waited to.
-  void note_strain(Time now, double share);
-  // About once a second: the share of its cores that its cluster has filled.
-  void note_cores_used(double share);
+  void note_strain(Time now, const Strain& strain);
 
   void set_budget(Rate streams);
 

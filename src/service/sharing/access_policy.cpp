@@ -221,9 +221,11 @@ bool AccessPolicy::peers_have_time(Time now) const {
   return state_->plant_.hub().peers_have_time(now);
 }
 
-bool AccessPolicy::has_time_for_newcomers() const {
+bool AccessPolicy::has_time_for_newcomers(Rate contended) const {
   const Plant& plant = state_->plant_;
-  return plant.hub().slack(plant.occupancy(), Priority::kNewcomer).time.least() > Rate{};
+  Occupancy own = plant.occupancy();
+  own.processors = contended;
+  return plant.hub().slack(own, Priority::kNewcomer).time.least() > Rate{};
 }
 
 void AccessPolicy::prefetch(ViewerId id) const {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/core/failure_domains.h"
-#include "service/capacity/allowance.h"
 #include "service/capacity/repair_share.h"
 #include "service/sharing/messages.h"
 #include "service/sharing/reading.h"
@@ -25,7 +24,7 @@ struct AccessLimits {
   bool restarted = false;       // so viewers may be about to come back
   Rate impairment;              // the streams of its budget that it cannot carry for now
   Rate processors = capacity::kAmpleProcessors;  // the work that they can do
-  capacity::Allowance allowance;
+  Rate starts = Rate::unlimited();  // that controls and newcomers may lease, while it is late
   Rate intake = Rate::unlimited();  // that its feeds may take, if its link is narrower in than out
   bool short_of_time = false;       // so better sharing can wait, and peers should send it nobody
   bool held_up = false;             // for so long that this may be why a picture has stopped
@@ -200,7 +199,7 @@ class AccessPolicy {
   // Boxes lack film for want of the servers' starts, which a peer would have to wait for too.
   bool servers_are_swamped(Time now) const;
   // Whether the hub's processors could do one more viewer's work here, and still lose any node.
-  bool has_time_for_newcomers() const;
+  bool has_time_for_newcomers(Rate contended) const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
   void for_each_viewer(const std::function<void(TitleId, Mode)>& visit) const;  // in any order
   // The blocks of a fill that have not yet fallen due.

@@ -92,7 +92,7 @@ TEST_F(Hub, ALateNodeBeginsOneStartAtATime) {
   for (int count = 0; count < 4; ++count) ASSERT_TRUE(admits(0));
   region.run(5s);
   AccessLimits limits = limits_of(0, 3);
-  limits.allowance = {.reserved = limits.streams, .with_starts = limits.streams};
+  limits.starts = from_streams(0.5);
   AccessPolicy& policy = region.nodes[0].policy;
   policy.set_limits(region.now, limits);
   for (const int viewer : {1, 2, 3}) region.press(0, viewer, Mode::kPlay, 300.0 * viewer + 11);

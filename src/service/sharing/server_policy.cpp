@@ -104,8 +104,10 @@ class ServerPolicy::State {
   // The newest feeds go first, and with each its whole stream.
   void set_limits(Time now, const ServerLimits& limits) {
     budget().advance(now);
+    // A server that takes streams back has lent them some of its headroom, and revokes none.
+    const bool takes_back = !limits.admits_newcomers && limits.streams >= budget().streams();
     admission_.set_limits(limits);
-    if (budget().free_for(Priority::kFailover) >= Rate{}) return;
+    if (takes_back || budget().free_for(Priority::kFailover) >= Rate{}) return;
     std::vector<std::pair<StreamId, RiderId>> order;
     for (const auto& [rider, feed] : feeds_) order.emplace_back(feed.stream, rider);
     std::ranges::sort(order, std::greater{});

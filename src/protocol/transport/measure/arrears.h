@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/transport/meters.h"
+#include "service/capacity/timeliness.h"
 
 namespace kvod::transport {
 
@@ -16,11 +17,12 @@ class Arrears {
   void count_owed(Time now, double blocks) { owed_.add(now, blocks); }
   void count_sent(Time now) { sent_.add(now, 1); }
 
-  bool are_general(Time now) { return is_general(now, behind_); }
-  bool misses_pictures(Time now) { return is_general(now, missed_); }
-  // A sender that is only catching up has old film too, but sends more than falls due.
-  bool grow(Time now) { return sent_.sum(now) < kKeepsUp * owed_.sum(now); }
-  bool are_slight(Time now) { return !are_general(now) && !grow(now); }
+  capacity::Timeliness timeliness(Time now) {
+    // A sender that is only catching up has old film too, but sends more than falls due.
+    return {.behind = is_general(now, behind_),
+            .misses_pictures = is_general(now, missed_),
+            .loses_ground = sent_.sum(now) < kKeepsUp * owed_.sum(now)};
+  }
 
  private:
   static constexpr Duration kUsualBlock = std::chrono::milliseconds(500);

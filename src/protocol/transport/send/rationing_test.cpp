@@ -58,10 +58,10 @@ TEST(Rationing, MendsBlocksButSendsNoneTwiceWhileFilmMissesItsPictures) {
   plant.absent = {4};
   watch(plant, 1, {1});
   plant.run(3s);
-  EXPECT_FALSE(plant.sender.arrears().misses_pictures(plant.now));
+  EXPECT_FALSE(plant.sender.arrears().timeliness(plant.now).misses_pictures);
   EXPECT_TRUE(plant.ask(1, 3));
   plant.run(1500ms);
-  EXPECT_TRUE(plant.sender.arrears().misses_pictures(plant.now));
+  EXPECT_TRUE(plant.sender.arrears().timeliness(plant.now).misses_pictures);
   EXPECT_FALSE(plant.ask(1, 3));
   EXPECT_TRUE(plant.ask(1, 3, {1}));
 }
@@ -84,15 +84,15 @@ TEST(Arrears, GrowOnlyWhileMoreFallsDueThanIsSent) {
   for (ReceiverId box = 1; box <= 12; ++box, plant.run(40ms)) watch(plant, box, {box});
   plant.run(6s);
   Arrears& arrears = plant.sender.arrears();
-  EXPECT_TRUE(arrears.misses_pictures(plant.now));
-  EXPECT_TRUE(arrears.grow(plant.now));
+  EXPECT_TRUE(arrears.timeliness(plant.now).misses_pictures);
+  EXPECT_TRUE(arrears.timeliness(plant.now).loses_ground);
   for (ReceiverId box = 5; box <= 12; ++box) plant.sender.remove_receiver(plant.now, box);
   plant.run(1s);
-  EXPECT_TRUE(arrears.misses_pictures(plant.now));
-  EXPECT_FALSE(arrears.grow(plant.now));
-  EXPECT_FALSE(arrears.are_slight(plant.now));
+  EXPECT_TRUE(arrears.timeliness(plant.now).misses_pictures);
+  EXPECT_FALSE(arrears.timeliness(plant.now).loses_ground);
+  EXPECT_FALSE(arrears.timeliness(plant.now).is_on_time());
   plant.run(10s);
-  EXPECT_TRUE(arrears.are_slight(plant.now));
+  EXPECT_TRUE(arrears.timeliness(plant.now).is_on_time());
 }
 
 }  // namespace

@@ -160,7 +160,7 @@ bool Sender::repair(Time now, ReceiverId id, const wire::BlockName& name, Packet
                     bool second_source) {
   // Whole blocks are then missing because they are late, and second copies would make them later.
   if (packets.empty() && name.track == Track::kPlay && shares_.is_rationed() &&
-      arrears().misses_pictures(now)) {
+      arrears().timeliness(now).misses_pictures) {
     return false;
   }
   Client& client = clients_.at(id);

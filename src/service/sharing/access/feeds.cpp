@@ -186,9 +186,8 @@ std::optional<Feed> Feeds::denied(Film& film, const Denied& denied, Time now) {
     Servers::shun(film, feed.server, now + kShunFor);
   }
   if (denied.reason == Reason::kNoTime) servers_.note_lack_of_time(feed.server);
-  // A holder that has time and room, and lacks only a start, is worth a newcomer's wait.
-  feed.met_full_server |= denied.reason == Reason::kFull ||
-                          (denied.reason == Reason::kNoTime && servers_.spare(film) < film.rate);
+  // A holder that lacks only a start, or time, may have it in a moment.
+  feed.met_full_server |= denied.reason == Reason::kFull;
   if (feed.state == Feed::State::kGranted && feed.use != Use::kFill) {
     move(film, feed, now);
     return std::nullopt;

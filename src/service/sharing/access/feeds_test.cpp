@@ -81,7 +81,7 @@ TEST_F(Ordering, ALossyServerIsBetterThanNone) {
               UnorderedElementsAre(0, 1, 2));
 }
 
-TEST_F(Ordering, OneHoldersWantOfTimeTurnsNobodyAwayWhileAnotherHasTimeAndRoom) {
+TEST_F(Ordering, AWantOfTimeIsNotTakenForAFullServer) {
   bring_up({0, 1, 2});
   const auto is_turned_away = [this](Rate room_at_the_third) {
     servers.note(ServerId{2}, {.for_newcomers = room_at_the_third}, now);
@@ -96,7 +96,7 @@ TEST_F(Ordering, OneHoldersWantOfTimeTurnsNobodyAwayWhileAnotherHasTimeAndRoom) 
     }
   };
   EXPECT_FALSE(is_turned_away(from_streams(50)));
-  EXPECT_TRUE(is_turned_away(Rate{}));
+  EXPECT_FALSE(is_turned_away(Rate{}));
 }
 
 }  // namespace

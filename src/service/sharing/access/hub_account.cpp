@@ -165,7 +165,9 @@ HubAccount::Verdict HubAccount::judge(const Occupancy& before, const Occupancy& 
   // A newcomer's processor time has been judged at the door, where a refusal costs less.
   if (verdict == Verdict::kFull || priority == Priority::kNewcomer) return verdict;
   test_budget(&Slack::time);
-  return verdict == Verdict::kFull ? Verdict::kNoTime : verdict;
+  if (verdict != Verdict::kFull) return verdict;
+  const bool fits_here = left.time.here >= std::min(was.time.here, Rate{}) - kNothing;
+  return fits_here ? Verdict::kNoTimeForAFailure : Verdict::kNoTime;
 }
 
 double HubAccount::without_flash_elsewhere(TitleId title) const {

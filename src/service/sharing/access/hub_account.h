@@ -17,7 +17,8 @@ class HubAccount {
     kFits,
     kNotYet,  // the peers must first hear what this node has taken so far
     kFull,
-    kNoTime,  // of the processors
+    kNoTime,             // on this node's processors
+    kNoTimeForAFailure,  // they have time for it, but the hub could not then bear a failure
   };
 
   // Of any slack, what a node with so many peers may spend between two reports.

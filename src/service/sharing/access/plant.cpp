@@ -5,6 +5,11 @@ namespace {
 
 // Most controls reuse the viewer's own stream, so the pool is smaller than a server's.
 constexpr capacity::Margins kMargins{.pool = 0.015, .headroom = 0.25};
+// Pictures that have stopped may take so many times the starts that a late node allows controls.
+// Alone, it must start its starved boxes before they starve again. In a hub they flee, and each
+// flight is a start at a peer.
+constexpr double kRescuesAlone = 15;
+constexpr double kRescuesInAHub = 3;
 
 }  // namespace
 
@@ -18,7 +23,7 @@ Plant::Plant(const AccessLimits& limits, Streams& transport)
 
 void Plant::set_limits() {
   budget_.set_streams(limits_.streams);
-  budget_.set_allowance(limits_.allowance);
+  budget_.limit_starts((is_alone() ? kRescuesAlone : kRescuesInAHub) * limits_.starts);
   hub().follow_limits();
   keep_room();
 }
@@ -77,14 +82,17 @@ void Plant::count_guests(Film& film, Rate streams) {
 
 Rate Plant::free_for_controls() const {
   return std::min(
-      {budget_.free_for(Priority::kControl), hub().ration(occupancy()), budget_.affordable()});
+      {budget_.free_for(Priority::kControl), hub().ration(occupancy()), budget_.unleased()});
+}
+
+bool Plant::has_few_starts() const {
+  return budget_.starting() <= capacity::least_starts(reservations().viewers());
 }
 
 bool Plant::has_time_to_start() const {
   const Rate starting = budget_.starting();
-  if (starting == Rate{}) return true;
-  // The measure of the processors stands still while timers are late, so it cannot be the judge.
-  if (limits_.allowance != capacity::Allowance{}) return false;
+  if (starting > limits_.starts) return false;
+  if (has_few_starts()) return true;
   return capacity::work_of(reservations().viewers(), budget_.reserved(), starting) <
          limits_.processors;
 }

@@ -46,8 +46,8 @@ class Plant {
   HubAccount& hub() { return account_.hub(); }
   const HubAccount& hub() const { return account_.hub(); }
   Occupancy occupancy() const;
-  // Its spare streams are more than its processors could take in and send.
-  bool is_strained() const { return limits_.allowance.with_starts < limits_.streams; }
+  // It is late, so its spare streams are more than its processors could take in and send.
+  bool is_strained() const { return limits_.starts < limits_.streams; }
   // What its own viewers will take when they are back.
   Rate away() const;
   // The streams that one peer's failure would bring, beyond the guests that are here.
@@ -63,6 +63,7 @@ class Plant {
   // Whether its processors have time for one more start, beside all that is leased.
   bool is_short_of_time() const { return limits_.short_of_time; }
   bool has_time_to_start() const;
+  bool has_few_starts() const;
   // It has given up more streams than it is now over its limit, so its budget holds until it sheds.
   bool can_shed_excess() const;
   // Whether a start would take what the sender needs for film that it is behind with.

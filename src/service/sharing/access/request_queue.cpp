@@ -223,8 +223,11 @@ void RequestQueue::wait(Viewer& viewer, Outcome outcome, bool servers_full, Time
                          now >= guests_settle_at_ && !limits_.short_of_time;
     // A control that waits only for a start, or an old word of a server's load, soon passes.
     const bool barred = is_barred(viewer, now);
-    const bool full = no_room || servers_full ||
-                      (barred && servers_.are_full(scale_of(viewer, now) * viewer.film->rate, now));
+    const bool lack_room =
+        servers_full ||
+        (barred && servers_.are_full(scale_of(viewer, now) * viewer.film->rate, now));
+    // Nor is a server full that says that it lacks time, since that may be a hiccup.
+    const bool full = no_room || (lack_room && !servers_.lack_time(*viewer.film));
     // The time in which it had to yield to the node's own viewers does not count.
     const Time back_by = old_viewers_back_by();
     const Time since =

@@ -195,7 +195,9 @@ class Starter::Trial {
     using enum HubAccount::Verdict;
     const HubAccount::Verdict verdict = judge_for_hub(mode, picture, ceiling, terms.scale);
     if (verdict == kFull) return blame(WaitCause::kLink, Outcome::kNoRoom);
-    if (verdict == kNoTime) return blame(WaitCause::kBookedTime, Outcome::kNoRoom);
+    if (verdict == kNoTime || (verdict == kNoTimeForAFailure && !is_overdue())) {
+      return blame(WaitCause::kBookedTime, Outcome::kNoRoom);
+    }
     if (verdict == kNotYet) return blame(WaitCause::kPeers, Outcome::kNotYet);
     // A viewer who leaves a crowd takes more of the hub, even if it lands on another's stream.
     const bool takes_more = rise_ > Rate{} || (reserves_more_ && !viewer_.restores_film());
@@ -223,6 +225,13 @@ class Starter::Trial {
   Outcome blame(std::optional<WaitCause> cause, Outcome outcome) {
     viewer_.request->cause = cause;
     return outcome;
+  }
+
+  // The time that is kept for a failure is only an estimate, and may never come free. So controls
+  // that have waited long for it go on, a few at a time.
+  bool is_overdue() const {
+    constexpr Duration kLongWait = std::chrono::seconds(5);
+    return now_ >= viewer_.request->turn + kLongWait && plant_.has_few_starts();
   }
 
   std::optional<WaitCause> obstacle_to_start(capacity::StartRate start, Priority ceiling) const {
