@@ -61,6 +61,8 @@ hear of the emptied group before it hears of the emptied catalog.
 | One save through the API, which gave no anchor, made a lost group "not empty", so it could not be restored | The API's saves need `whole` too |
 | `status` and the change of keys passed by a file that lacked groups, whatever their state | Both refuse such a file |
 | `records` left out a lost group's bills, and said nothing | Readers refuse such a group |
+| A purge erased a film under a paused player whose group was lost, once the access nodes had restarted, before a restore and after it. Only group 0 gets the mark of a restore, so the store passed for one that has every grant, and the servers' witness was thrown away | A purge, and the end of `--keep`, refuse while a group is lost. Afterwards they go by the latest making or restore of any group, of which group 0 has a note |
+| A new group was emptied once before it had subscribers. A rebalance filled it, and it then counted as lost, since group 0 knew its first name | A group whose deed gives it no slice has lost nothing, and whoever deals slices first has group 0 note its present name. Noting a name only once the group has slices was rejected on paper: a loss just after the move would go unseen. Leaving the note to the guards would race with the move |
 
 ## Measured
 

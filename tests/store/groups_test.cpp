@@ -5,6 +5,7 @@
 #include "service/store/backup/backup.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/catalog/crowd_visit.h"
+#include "service/store/catalog/store_dates.h"
 #include "service/store/format/keys.h"
 #include "service/store/known_groups.h"
 #include "service/store/member/member_folder.h"
@@ -75,6 +76,20 @@ class Split {
   Subscribers subscribers{real.config()};
   Date long_ago = std::chrono::floor<std::chrono::seconds>(date_now()) - 48h;
 };
+
+StoreConfig by_the_file_from_before_the_split(const RealStore& store) {
+  StoreConfig config = store.config();
+  config.known = std::make_shared<KnownGroups>();
+  config.known->hear({store.config().known->at(0)});
+  return config;
+}
+
+void make_anew(RealStore& store, std::uint32_t group) {
+  const std::size_t member = Split::member_of(group);
+  store.kill(member);
+  store.wipe(member);
+  store.start(member);
+}
 
 // An access node's side of the store.
 class Node {
@@ -184,10 +199,7 @@ class LostGroup : public testing::Test {
     store_.write(other_, keys::of(Viewing{other_, kFilm}), encode(viewing_at(999, date_now())));
     store_.subscribers.block(lost_);
     run_until(node_.loop, [&] { return node_.store.stop_list().blocks(lost_); });
-    const std::size_t member = Split::member_of(1);
-    store_.real.kill(member);
-    store_.real.wipe(member);
-    store_.real.start(member);
+    make_anew(store_.real, 1);
     await([&] { return !store_.keys_in(1, keys::kOrders).empty(); });  // from the node
   }
 
@@ -226,6 +238,39 @@ TEST_F(LostGroup, MayGoOnWithoutItsPlacesButTheirBackupIsNotReplaced) {
   EXPECT_LT(back_up(store_.real.config(), store_.real.scratch("new")).positions, kSubscribers);
 }
 
+// A purge goes by these dates to tell which grants the store may lack.
+TEST_F(LostGroup, GivesAPurgeNoDatesUntilARestoreAndThenThatOfTheRestore) {
+  const auto remade = [&] {
+    return read_store_dates(by_the_file_from_before_the_split(store_.real)).remade;
+  };
+  EXPECT_THAT(remade, ThrowsMessage<Error>(HasSubstr("group 1 of the store has lost its data")));
+  const Date before = date_now();
+  restore(store_.real.config(), file_);
+  EXPECT_GE(remade(), before);
+}
+
+TEST(Groups, OneThatIsMadeAnewBeforeItHasASliceHasLostNothing) {
+  for (const bool is_used : {true, false}) {  // a store with no places deals itself out
+    RealStore store(1, 3);
+    store.start(0);
+    Catalog(store.config()).publish(make_title(raw(kFilm), "film"));
+    Client first(store.config(), kPatience);
+    const std::string place = keys::of(Viewing{SubscriberId{7}, kFilm});
+    if (is_used) first.commit({put(place, encode(viewing_at(5)))});
+    store.start(Split::member_of(1));
+    await([&] { return !first.read_all(keys_under(keys::kGroupNames)).empty(); });
+    make_anew(store, 1);
+    store.start(Split::member_of(2));
+    if (!is_used) await([&] { return first.read(keys::kGroups).has_value(); });
+
+    rebalance(store.config());
+    ASSERT_EQ(back_up(store.config(), store.scratch("backup")).positions, is_used ? 1 : 0);
+    EXPECT_EQ(read_store_dates(store.config()).remade, std::nullopt);
+    Node node(store.config());
+    for (std::uint64_t n = 10; n < 20; ++n) EXPECT_EQ(node.resume(SubscriberId{n}), std::nullopt);
+  }
+}
+
 TEST(Groups, AUsedStoreServesOnWhileGroupsThatAreListedHaveYetToStart) {
   RealStore store(1, 3);
   store.start(0);
@@ -251,17 +296,10 @@ TEST(Groups, ARestoreOfTheFirstByAnOldClusterFileLeavesTheOthersTheirNewerPlaces
   back_up(store.real.config(), file);
   const SubscriberId ann = store.one_of(1);
   store.write(ann, keys::of(Viewing{ann, kFilm}), encode(viewing_at(999, date_now())));
-  store.real.kill(0);
-  store.real.wipe(0);
-  store.real.start(0);
+  make_anew(store.real, 0);
   await([&] { return !store.keys_in(0, keys::kGroups).empty(); });
 
-  const auto by_the_old_file = [&] {
-    StoreConfig config = store.real.config();
-    config.known = std::make_shared<KnownGroups>();
-    config.known->hear({store.real.config().known->at(0)});
-    return config;
-  };
+  const auto by_the_old_file = [&] { return by_the_file_from_before_the_split(store.real); };
   EXPECT_THAT(restore(by_the_old_file(), file).kept, ElementsAre("group 1", "group 2"));
   EXPECT_EQ(Node(by_the_old_file()).resume(ann), 999);
 }

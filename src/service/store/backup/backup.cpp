@@ -499,7 +499,7 @@ Restored restore_from_nodes(const StoreConfig& config, const std::vector<std::st
   for (std::uint32_t number = 1; number < config.count_groups(); ++number) {
     Client group(config.of_group(number), kPatience);
     if (group.read(keys::kRestoring)) throw Error("{}", kHalfRestored);
-    if (was_made_anew(client, group, number)) accept_as_whole(client, group, number, {});
+    if (has_lost_data(client, group, number)) accept_as_whole(client, group, number, {});
   }
   Run run(client);
   // First, so that what others change meanwhile is not listed as the restore's doing.

@@ -9,11 +9,13 @@ namespace kvod::store {
 
 struct StoreDates {
   Date now;
-  // When its newest group was made, if the store was ever restored. It may lack what came before.
+  // The latest making or restore of a group, if any was ever restored. The store may lack what came
+  // before.
   std::optional<Date> remade;
 };
 
-// For commands. Throws Error if the members do not answer, or do not agree on the date.
+// For commands. Throws Error if the members do not answer or do not agree on the date, and while a
+// group has lost its data.
 StoreDates read_store_dates(const StoreConfig& config);
 
 }  // namespace kvod::store

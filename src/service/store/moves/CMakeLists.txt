@@ -1,1 +1,1 @@
-kvod_library(store_moves USES kvod_store_etcd kvod_os)
+kvod_library(store_moves USES kvod_store_etcd kvod_store_subscribers kvod_os)

@@ -8,6 +8,7 @@
 #include "service/store/etcd/announced_groups.h"
 #include "service/store/etcd/client.h"
 #include "service/store/moves/mover.h"
+#include "service/store/subscribers/whole_groups.h"
 
 namespace kvod::store {
 namespace {
@@ -75,6 +76,13 @@ class Links {
     std::map<std::uint32_t, GroupLink*> links;
     for (const auto& [group, state] : in) links[group] = &links_.at(group);
     return {links, size(), os::fresh_seed(), sizes};
+  }
+
+  // Call after a turn in every group is taken, and before the first move.
+  void accept_unused_groups() {
+    for (std::uint32_t group = 1; group < size(); ++group) {
+      accept_if_unused(client(0), client(group), group);
+    }
   }
 
  private:
@@ -183,6 +191,7 @@ class Settler {
     const bool deals = is_new(links, states);
     if (deals) announce_groups(links.client(0), config_);
     Mover mover = links.take_turn(states, kForANewStore);
+    if (deals) links.accept_unused_groups();
     while (deals && mover.move_next()) {
     }
     mover.finish();
@@ -211,6 +220,7 @@ Deeds rebalance(const StoreConfig& config, const std::function<void(const Transf
       const States states = await_turn(links);
       announce_groups(first, config);
       Mover mover = links.take_turn(states, is_new(links, states) ? kForANewStore : Mover::Sizes{});
+      links.accept_unused_groups();
       while (const std::optional<Transfer> transfer = mover.move_next()) {
         turns_lost = 0;
         if (moved) moved(*transfer);

@@ -35,6 +35,13 @@ bool has_titles(Client& first) {
                              [](const Json& result) { return found(result).has_value(); });
 }
 
+// A group that was made anew is given its slices again with its first deed, so a deed with none
+// shows that it had none.
+bool has_a_deed_to_nothing(Client& group, std::uint32_t number) {
+  const std::string deed = value_of(group, kDeedKey);
+  return !deed.empty() && decode_deed(deed, number, number + 1).held().none();
+}
+
 // The condition keeps a late request out of a group that has been made anew since.
 void mark(Client& group, const std::string& name) {
   group.commit({when({has_value(keys::kStoreName, name)}, {put(keys::kWhole, "yes")})});
@@ -53,7 +60,7 @@ bool mark_if_whole(Client& first, Client& group, std::uint32_t number) {
 }
 
 void require_whole(Client& first, Client& group, std::uint32_t number) {
-  if (!was_made_anew(first, group, number)) return;
+  if (!has_lost_data(first, group, number)) return;
   throw Error(
       "group {} of the store has lost its data, so its subscribers' saves and resumes wait. First "
       "`kvod restore FILE`, or `kvod restore --from-nodes` to go on without their places",
@@ -89,9 +96,21 @@ void keep_marking_whole(const StoreConfig& config, const std::stop_token& stop) 
   }
 }
 
-bool was_made_anew(Client& first, Client& group, std::uint32_t number) {
+bool has_lost_data(Client& first, Client& group, std::uint32_t number) {
+  // The deed is read first, since a group is known by its new name before it is given a slice.
+  if (has_a_deed_to_nothing(group, number)) return false;
   const std::optional<Entry> known = first.read(name_key(number));
   return known && known->value != name_of_store(group);
+}
+
+// The deed is read after the name, so a group that is lost meanwhile is not taken for an unused
+// one.
+void accept_if_unused(Client& first, Client& group, std::uint32_t number) {
+  const std::string key = name_key(number);
+  const std::string known = first.read(key).value_or(Entry{}).value;
+  const std::string name = name_of_store(group);
+  if (known == name || !has_a_deed_to_nothing(group, number)) return;
+  first.commit({when({has_value(key, known)}, {put(key, name)})});
 }
 
 void require_whole_groups(const StoreConfig& config, Client& first) {
@@ -123,7 +142,7 @@ Router::Vet refuse_lost_groups(const StoreConfig& config) {
 void accept_as_whole(Client& first, Client& group, std::uint32_t number, Date restored_until) {
   const std::string name = name_of_store(group);
   std::vector<Json> notes{put(name_key(number), name)};
-  if (was_made_anew(first, group, number)) {
+  if (has_lost_data(first, group, number)) {
     const std::optional<Entry> earlier = first.read(keys::kLostFrom);
     const Date from = std::min(restored_until, earlier ? decode_date(earlier->value) : Date::max());
     notes.insert(notes.end(),
@@ -133,11 +152,14 @@ void accept_as_whole(Client& first, Client& group, std::uint32_t number, Date re
   mark(group, name);
 }
 
+std::optional<Date> last_loss_accepted(Client& first) {
+  const std::optional<Entry> until = first.read(keys::kLostUntil);
+  return until ? std::optional(decode_date(until->value)) : std::nullopt;
+}
+
 bool may_hold_lost_places(Client& first, Date backed_up) {
   const std::optional<Entry> from = first.read(keys::kLostFrom);
-  const std::optional<Entry> until = first.read(keys::kLostUntil);
-  return from && until && decode_date(from->value) < backed_up &&
-         backed_up <= decode_date(until->value);
+  return from && decode_date(from->value) < backed_up && backed_up <= last_loss_accepted(first);
 }
 
 }  // namespace kvod::store
