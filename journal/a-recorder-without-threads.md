@@ -27,13 +27,19 @@ Decoding and encoding stay in the take's turn, and may take longer than a voter 
 | One at a time, of thirteen kinds | No slate in the live edition, every picture in the finished title, every block on each voter |
 | Outages of all servers, while one recorder loses its feed, by paths that may differ | The same |
 | Tangles of the network; or any faults at once, but for the loss of a disk | No block changes, and the title has each block that any recorder heard whole |
-| Any at once | No block changes, and it ends, if need be on the operator's word |
+| Any at once | It ends, if need be on the operator's word. No block changes, unless it was given up |
+
+A block is given up only if no disk has it, mounted or late. That also takes the operator's word, or else that a recorder which ran through that block has had no majority for two minutes. The model counts the answers to roll calls on the wire, and does not ask the steward.
 
 Twelve rules are broken on purpose, and each does harm.
+
+It costs about ten minutes of a core. In a profile of 25 seeds, 43% was the real takes, mostly their cutters, and 11% the coding of a sound that the model drops. Nothing else stood out, so it stays.
 
 **Wrong at first.**
 
 - Three of the old sabotages did no harm in the minutes that we gave them. The real steward waits 10 s to replace a voter, where the copy waited 3, and the real learner is quicker. So the model gained tangles, and learners of uneven pace. The third, an order that goes back, needs faults at once, since a running take remembers its voters.
+- After the programme's second 120, the model forgave the change of any block that no other mounted log had. That took in disks that were only late, and a steward's two minutes begin when it loses its majority. An independent reader found it. The 250 seeds pass without that excuse, so it had hidden nothing in them.
+- We first counted the two minutes from the last block that was shown. But each steward has its own wait: in a run with a broken rule, one had lacked a majority from about 25 s, while blocks were shown until 48 s. So a disk that goes missing late in that wait gets only the rest of it, and by the code none if its server was down throughout. The manual now says from when the wait counts.
 - Without bids, no picture was lost either, since a flawed block also waits 2.5 s after an outage. Bids matter once the paths differ.
 - We asked that a recording end by itself if no disk is lost. One seed in 50 did not: all three voters lost their seats in turn while it was halted, and each was seated from the next block. That takes `disks-gone`, and loses nothing. `kvod status` had said only "catching up", and now names the command.
 

@@ -511,3 +511,7 @@ By `bench/compare --only dash`, once, on 8 cores of a busy machine.
 ### A large catalog
 
 `build/bench/store/catalog_bench FOLDER` puts 60,000 titles on 80 nodes, on 8 cores of a busy machine. They all have the catalog 35 s after a cold start, and `kvod titles` takes 2.6 s.
+
+### A plan's time
+
+On 5.0.0, a plan of million-homes took under three minutes on 16 free cores.

@@ -28,6 +28,7 @@ constexpr Seconds kLength = kBlocks * kBlock;
 constexpr std::uint32_t kServers = 4;
 constexpr std::uint32_t kRecorders = 3;
 constexpr std::size_t kVoters = 3;
+constexpr Seconds kAwaitDisks = 120;  // as docs/recording.md promises
 
 enum class Faults : std::uint8_t {
   kOneAtATime,
@@ -112,7 +113,7 @@ class Model {
     settle();
     require(are_at_once() || is_whole(), "the recording never ends");
     if (!finished_) {
-      std::erase_if(shown_, [&](const auto& each) { return copies_of(each.first) == 0; });
+      give_up_what_no_disk_has(Date::min());
       store_.set_disks_gone_ms(ms_of(moment().date));
       settle();
     }
@@ -147,6 +148,8 @@ class Model {
     std::unique_ptr<Take> take;
     Time deadline;
     std::vector<recording::Answer> answers;
+    std::map<Seconds, std::size_t> able_voters;  // by the time of the roll call
+    std::optional<Seconds> majority_at;          // empty once its wait for disks has run out
     std::optional<Date> listening_since;
     std::vector<std::size_t> socket;  // the numbers of the pictures in it
     std::optional<std::size_t> last_read;
@@ -170,6 +173,7 @@ class Model {
   struct Shown {
     std::size_t digest = 0;
     Cursor cursor;
+    bool is_given_up = false;  // so it may be cut once more
   };
 
   Moment moment() const { return {Time(to_duration(now_ + 10)), to_date(kBegins + now_)}; }
@@ -191,6 +195,28 @@ class Model {
     return std::ranges::count_if(servers_, [&](const Server& one) { return one.log->has(block); });
   }
   bool is_whole() const { return copies_of(kBlocks - 1) > 1; }
+
+  // A disk that is only late still has its blocks.
+  void give_up_what_no_disk_has(Date aired_since) {
+    std::deque<recording::Server> late;
+    for (const Server& server : servers_) {
+      if (server.unmounted) late.emplace_back(recording::Disk{*server.unmounted}).boot();
+    }
+    const Timeline timeline = timeline_of(store_);
+    for (auto& [block, shown] : shown_) {
+      const auto has_it = [&](const recording::Server& one) { return one.log->has(block); };
+      shown.is_given_up |= air_date(timeline, timeline.first_frame(block)) >= aired_since &&
+                           copies_of(block) == 0 && std::ranges::none_of(late, has_it);
+    }
+  }
+
+  // A recorder that has lacked a majority for so long may cut again what it has run through.
+  void end_the_wait_for_disks(Memory& memory) {
+    const Seconds waited = now_ - memory.majority_at.value_or(now_);
+    if (faults_ != Faults::kAtOnce || waited <= kAwaitDisks) return;
+    memory.majority_at.reset();
+    give_up_what_no_disk_has(memory.take->report().began);
+  }
 
   void check_the_film() {
     const auto has_all = [&](std::uint32_t voter) {
@@ -435,16 +461,15 @@ class Model {
   void show(Server& server, BlockIndex block) {
     const Chunk chunk = server.log->read(block).value();
     const Shown shown{std::hash<std::string>()(chunk.play().datagrams()), chunk.cursor()};
-    // The programme is over before a steward has waited long enough to give up lost disks.
-    const bool was_given_up = faults_ == Faults::kAtOnce && now_ > 120 && copies_of(block) == 1;
-    if (was_given_up) shown_[block] = shown;
-    require(shown_.try_emplace(block, shown).first->second.digest == shown.digest,
+    if (!shown_.contains(block) || shown_[block].is_given_up) shown_[block] = shown;
+    require(shown_[block].digest == shown.digest,
             fmt::format("a block that was shown has changed: {}", block));
   }
 
   // A server that is down refuses at once, and one that is cut off says nothing.
   void send(Recorder& recorder, const recording::Call& call) {
     const auto transit = [this] { return random_.between(0, random_.chance(0.02) ? 0.3 : kStep); };
+    const Seconds sent = now_;
     on_the_wire_.emplace(now_ + transit(), [=, this, &recorder] {
       const bool is_cut = recorder.cut_from[raw(call.server)] > 0;
       recording::Answer answer{call.number};
@@ -452,6 +477,11 @@ class Model {
       if (broken_ == Broken::kASeatTakesBothWitnesses && !answer.reply &&
           call.request->kind() == Request::ROLL_CALL) {
         answer.reply.emplace().set_votes_from(0);
+      }
+      if (call.request->kind() == Request::ROLL_CALL && answer.reply &&
+          answer.reply->verdict() == Reply::GRANTED &&
+          ++recorder.memory.able_voters[sent] > kVoters / 2) {
+        recorder.memory.majority_at = sent;
       }
       const Seconds wait = is_cut ? to_seconds(recording::kVotersPatience) : transit() - kStep;
       on_the_wire_.emplace(now_ + wait,
@@ -512,6 +542,7 @@ class Model {
     Memory& memory = recorder.memory;
     Take& take = *memory.take;
     const Moment now = moment();
+    end_the_wait_for_disks(memory);
     for (const recording::Answer& answer : std::exchange(memory.answers, {})) {
       take.hear(now.time, answer);
       memory.deadline = now.time;
@@ -586,6 +617,7 @@ class Model {
       memory.take->amend(order, addresses_);
     } else {
       memory.take = std::make_unique<Take>(now, recorder.id, order, addresses_, random_.next());
+      memory.majority_at = now_;
       for (const FeedPacket& packet : recorder.spool) memory.take->hear(packet);
     }
   }
