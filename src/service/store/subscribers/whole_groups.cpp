@@ -12,7 +12,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPatience = 10s;
+constexpr Duration kPatienceForAGroup = 10s;
 constexpr Duration kRestWhileUnmarked = 500ms;  // a new store's first viewer may be waiting
 constexpr Duration kRestOnceMarked = 10s;       // group 0 may be made anew, and forget the name
 
@@ -84,8 +84,8 @@ void require_no_rival(const StoreConfig& config) {
 }  // namespace
 
 void keep_marking_whole(const StoreConfig& config, const std::stop_token& stop) {
-  Client first(config.of_group(0), kPatience, stop);
-  Client group(config, kPatience, stop);
+  Client first(config.of_group(0), kPatienceForAGroup, stop);
+  Client group(config, kPatienceForAGroup, stop);
   for (Duration pause{}; rest(stop, pause);) {
     pause = kRestWhileUnmarked;
     try {
@@ -122,7 +122,7 @@ void require_whole_groups(const StoreConfig& config, Client& first) {
     return;
   }
   for (std::uint32_t number = 1; number < config.count_groups(); ++number) {
-    Client group(config.of_group(number), kPatience);
+    Client group(config.of_group(number), kPatienceForAGroup);
     if (group.read(keys::kRestoring)) {
       throw Error("group {} of the store is being restored; finish that first", number);
     }
@@ -134,7 +134,7 @@ Router::Vet refuse_lost_groups(const StoreConfig& config) {
   return [config](Client& group) {
     const std::uint32_t number = group.deed()->group;
     if (number == 0 || !value_of(group, keys::kWhole).empty()) return;
-    Client first(config.of_group(0), kPatience);
+    Client first(config.of_group(0), kPatienceForAGroup);
     require_whole(first, group, number);
   };
 }
