@@ -157,10 +157,11 @@ class Loss {
     }
   }
 
-  // A film that no server has is not this site's to lose.
+  // A film that no server has is not this site's to lose. A retired one may still be watched.
   void check_films(const Directory& directory) {
     std::vector<std::string> names;
-    for (const Title& title : directory.on_offer()) {
+    for (const auto& [id, title] : directory.titles()) {
+      if (title.is_rendition()) continue;
       const auto would_go = [&](TitleId asset) {
         std::vector<std::uint32_t> holders;
         for (const ServerId server : directory.copies_of(asset)) holders.push_back(raw(server));
@@ -169,8 +170,8 @@ class Loss {
       if (std::ranges::any_of(title.assets_of_edition(), would_go)) names.push_back(title.name);
     }
     if (names.empty()) return;
-    harms_.push_back(
-        fmt::format("no server elsewhere has \"{}\" ({} such films)", names.front(), names.size()));
+    harms_.push_back(fmt::format("no server elsewhere has \"{}\" ({} such films)",
+                                 std::ranges::min(names), names.size()));
   }
 
   void check_recording(const Holdings::Recording& recording) {

@@ -1,6 +1,7 @@
 #include "operate/upkeep/site_loss.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/core/inventory.h"
 
@@ -103,6 +104,22 @@ TEST_F(SiteLoss, NeedsACopyOfEveryFilmElsewhere) {
   EXPECT_THAT(whys(), ElementsAre("", "", HasSubstr("no server elsewhere has \"Night Train\"")));
   holdings.directory.inventories[ServerId{0}] = stock;
   EXPECT_THAT(whys(), ElementsAre("", "", ""));
+}
+
+TEST_F(SiteLoss, NeedsACopyOfARetiredFilmToo) {
+  holdings.directory.put({.id = TitleId{7}, .name = "Night Train", .retired = true});
+  const auto stock = std::make_shared<const Inventory>(Inventory{.films = {TitleId{7}}});
+  holdings.directory.inventories = {{ServerId{2}, stock}};
+  EXPECT_THAT(whys(), ElementsAre("", "", HasSubstr("no server elsewhere has")));
+}
+
+TEST_F(SiteLoss, ExpectedToFailNeedsRoomOnTheServersThatHaveItsFilms) {
+  holdings.directory.put({.id = TitleId{7}, .name = "Night Train"});
+  const auto stock = std::make_shared<const Inventory>(Inventory{.films = {TitleId{7}}});
+  holdings.directory.inventories = {{ServerId{0}, stock}, {ServerId{1}, stock}};
+  statuses["server:1"]["load"]["for_guests"] = 0;
+  statuses["server:4"]["load"]["for_guests"] = 100;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(whys()[0], ""), "whys");
 }
 
 TEST_F(SiteLoss, NeedsMostVotersAndOneRecorderOfEachRecordingElsewhere) {
