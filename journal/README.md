@@ -24,6 +24,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [The recorder that hears most writes](whoever-hears-most-writes.md)
 - [A gap is mended, and no wait gives a picture up](a-gap-is-mended.md)
 - [A block is passed on proof](a-block-is-passed-on-proof.md)
+- [A feed is dated by its arrival, and a straggler is no jump](a-feed-is-dated-by-its-arrival.md)
 - [A recorder without threads](a-recorder-without-threads.md)
 - [What a recorder cannot know](what-a-recorder-cannot-know.md)
 - [An order never goes back](an-order-never-goes-back.md)

@@ -6,6 +6,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/os/wall_clock.h"
+
 namespace kvod::io {
 namespace {
 
@@ -39,19 +41,6 @@ Value value_of(const cmsghdr* note) {
   return value;
 }
 
-// The two clocks differ by a constant until somebody sets the date. Readings that a preemption has
-// parted are taken again.
-Time from_wall_clock(timespec stamp) {
-  using namespace std::chrono;
-  for (;;) {
-    const Time before = Loop::now();
-    const Duration wall = system_clock::now().time_since_epoch();
-    if (Loop::now() - before < 1ms) {
-      return before - wall + seconds(stamp.tv_sec) + nanoseconds(stamp.tv_nsec);
-    }
-  }
-}
-
 Receipt receipt_of(msghdr& header, std::size_t bytes, Socket& socket) {
   Receipt receipt{to_address(*static_cast<const sockaddr_in*>(header.msg_name)), bytes, bytes};
   for (cmsghdr* note = CMSG_FIRSTHDR(&header); note != nullptr; note = CMSG_NXTHDR(&header, note)) {
@@ -61,7 +50,7 @@ Receipt receipt_of(msghdr& header, std::size_t bytes, Socket& socket) {
       const auto total = value_of<std::uint32_t>(note);
       receipt.overflows = total - std::exchange(socket.overflows, total);
     } else if (note->cmsg_level == SOL_SOCKET && note->cmsg_type == SCM_TIMESTAMPNS) {
-      receipt.arrived = from_wall_clock(value_of<timespec>(note));
+      receipt.arrived = os::from_wall_clock(value_of<timespec>(note));
     }
   }
   return receipt;

@@ -11,6 +11,7 @@
 #include "base/os/descriptor.h"
 #include "base/os/test_support.h"
 #include "film/capture/feed/listener.h"
+#include "film/capture/feed/socket.h"
 #include "film/capture/test_feed.h"
 
 namespace kvod::capture {
@@ -48,6 +49,24 @@ TEST(Ports, OrdersShareAUnicastPortAndTheLastFreesIt) {
   EXPECT_NO_THROW(Tap(another_process, own_url()));
 }
 
+TEST(SocketReader, TellsWhenADatagramCameAndNotWhenItWasRead) {
+  const Time opened = std::chrono::steady_clock::now();
+  const os::Descriptor socket = open_socket(own_url(), 0);
+  SocketReader reader(socket, opened);
+  Bytes room(1);
+  // The kernel begins to stamp a moment after it is first asked to.
+  bool is_earlier = false;
+  for (int tries = 0; tries < 100 && !is_earlier; ++tries) {
+    send({1});
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    const Time read_at = std::chrono::steady_clock::now();
+    const Time arrival = reader.read(room).value().arrival;
+    EXPECT_GE(arrival, opened);
+    is_earlier = arrival < read_at - std::chrono::milliseconds(50);
+  }
+  EXPECT_TRUE(is_earlier);
+}
+
 TEST(Listener, ThatIsHeldUpAcrossTheEndReadsAllOfTheFeedBeforeItLetsGo) {
   constexpr int kSent = 24;
   const test::Feed feed = test::steady_feed(12);
@@ -71,6 +90,38 @@ TEST(Listener, ThatIsHeldUpAcrossTheEndReadsAllOfTheFeedBeforeItLetsGo) {
   // The demultiplexer gives up the last two only at the silence.
   EXPECT_GE(std::ranges::count_if(listener.take().packets(), is_picture), kSent - 2);
   EXPECT_FALSE(listener.may_let_go(true));
+}
+
+TEST(Listener, ThatIsHeldUpDatesEachPictureAndSilenceByItsArrival) {
+  const test::Feed feed = test::steady_feed(12);
+  const os::testing::TemporaryFolder folder;
+  Spool spool(folder / "spool", {}, {});
+  Ports ports(0);
+  std::promise<void> wake;
+  Listener listener(ports, own_url(), spool, [woken = wake.get_future().share()] {
+    woken.wait();
+    return Dater::own_date();
+  });
+  Tap witness(ports, own_url());
+  for (const int first : {0, 48}) {
+    for (int number = first; number < first + 24; ++number) {
+      send(feed[number].bytes);
+      next_at(witness);
+    }
+    std::this_thread::sleep_for(2 * FeedReader::kSilence);
+  }
+  const Date woken_at = Dater::own_date();
+  wake.set_value();
+  while (!listener.may_let_go(false)) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  const Backlog heard = listener.take();
+  std::vector<Date> arrivals;
+  for (const FeedPacket& packet : heard.packets()) {
+    if (packet.coded && !packet.sound_track) arrivals.push_back(packet.arrival);
+  }
+  ASSERT_GT(arrivals.size(), 24);
+  EXPECT_LT(arrivals.back(), woken_at);
+  // Only a silence makes the demultiplexer give up the last picture before the dropout.
+  EXPECT_LT(arrivals[23], arrivals.back() - FeedReader::kSilence);
 }
 
 TEST(Listener, CorrectsWhatItHeardBeforeItWasToldTheDate) {
@@ -130,7 +181,7 @@ TEST(Ports, ATapCountsWhatItsReaderWasTooSlowFor) {
   Ports ports(0);
   Tap tap(ports, own_url());
   const Bytes megabyte(1 << 20);
-  for (int count = 0; count < 70; ++count) tap.deliver(0, megabyte);
+  for (int count = 0; count < 70; ++count) tap.deliver(0, megabyte, {});
   EXPECT_EQ(tap.dropped(), 6);
 }
 

@@ -28,6 +28,8 @@ struct Path {
   int lost_until = 0;
   Seconds away_from = 0;
   Seconds away_until = 0;
+  Seconds held_from = 0;  // by the network, which then sends it all at once
+  Seconds held_until = 0;
 };
 
 const Feed& the_feed() {
@@ -37,7 +39,10 @@ const Feed& the_feed() {
 
 Feed by(const Path& path, Feed feed) {
   feed.erase(feed.begin() + path.lost_from, feed.begin() + path.lost_until);
-  for (Burst& burst : feed) burst.at += path.delay;
+  for (Burst& burst : feed) {
+    burst.at += path.delay;
+    if (burst.at >= path.held_from && burst.at < path.held_until) burst.at = path.held_until;
+  }
   return feed;
 }
 
@@ -344,6 +349,29 @@ TEST(Trail, TheFinishedTitleHasEachPictureThatEitherHeardOnEverySeed) {
       path.away_until = path.away_from + random.between(0, random.chance(0.5) ? 10 : 200);
     }
     EXPECT_EQ(Studio(paths).finished(), numbers(0, kPictures)) << "seed " << seed;
+  }
+}
+
+// A decoder that has missed a key frame gives the last pictures before the dropout after later
+// ones. Neither recorder has the rest of that group.
+TEST(Trail, ADropoutThatTakesAKeyFrameMovesNoLaterPicture) {
+  const Feed feed = grainy_feed(kGroup);
+  for (const auto& [from, until] : {std::pair{96, 102}, {96, 104}, {101, 109}}) {
+    for (const Seconds held_until : {0.0, 6.7}) {
+      Studio studio({{.lost_from = from,
+                      .lost_until = until,
+                      .away_from = 3.7,
+                      .away_until = 6.7,
+                      .held_from = 3.7,
+                      .held_until = held_until},
+                     {.lost_from = 72, .lost_until = 120}},
+                    feed);
+      std::vector<int> shown = studio.finished();
+      shown.erase(shown.begin() + 93, shown.begin() + 120);
+      std::vector<int> sent = numbers(0, kPictures);
+      sent.erase(sent.begin() + 93, sent.begin() + 120);
+      EXPECT_EQ(shown, sent) << from << " to " << until << ", held until " << held_until;
+    }
   }
 }
 

@@ -196,10 +196,23 @@ void PictureReel::send(const Sent& sent) {
   decoder_->send(coded.get());
 }
 
+// A decoder that has missed a key frame gives the last pictures before the loss after later ones.
+// Such a picture's frame has passed, so the layout would take it for a jump of the clock.
+bool PictureReel::is_overtaken(const Sent& sent) const {
+  if (!last_shown_ || sent.number > last_shown_->number) return false;
+  const Stamp own = stamp_of(sent.packet);
+  const Stamp last = stamp_of(last_shown_->packet);
+  return own.pts != AV_NOPTS_VALUE && last.pts != AV_NOPTS_VALUE &&
+         ticks_between(own.pts, last.pts) > 0 &&
+         (damaged_ || own.reception.run == last.reception.run);
+}
+
 void PictureReel::receive(bool provisional) {
   while (av::Owned<AVFrame> frame = decoder_->receive()) {
     Sent* sent = find_sent(ingest::position_of(*frame));
     if (sent == nullptr || std::exchange(sent->shown, true)) continue;
+    if (is_overtaken(*sent)) continue;
+    last_shown_ = *sent;
     declared_rate_ = decoder_->codec().framerate;
     since_key_ = sent->packet.is_key() ? 0 : since_key_ + 1;
     damaged_ = (damaged_ && since_key_ > 0) || frame->decode_error_flags != 0 || sent->damaged;
@@ -220,6 +233,7 @@ void PictureReel::flush() {
   decoder_->send(nullptr);
   receive(true);
   decoder_.reset();
+  last_shown_.reset();
 }
 
 }  // namespace kvod::capture

@@ -40,6 +40,7 @@ class PictureReel {
   void take_back_provisional();
   void remember(FeedPacket packet);
   void send(const Sent& sent);
+  bool is_overtaken(const Sent& sent) const;
   void receive(bool provisional);
   Sent* find_sent(std::int64_t number);
   bool is_in_decoder(const Sent& sent) const;
@@ -52,8 +53,9 @@ class PictureReel {
   std::deque<Picture> decoded_;
   std::optional<ingest::Decoder> decoder_;
   AVCodecID codec_ = AV_CODEC_ID_NONE;
-  std::deque<Sent> sent_;      // all that the next pictures may refer to
-  std::int64_t last_key_ = 0;  // the number of that packet
+  std::deque<Sent> sent_;           // all that the next pictures may refer to
+  std::optional<Sent> last_shown_;  // by the present decoder
+  std::int64_t last_key_ = 0;       // the number of that packet
   std::optional<Stamp> last_dropped_;
   std::shared_ptr<const AVPacket> last_dropped_packet_;
   AVRational declared_rate_{0, 1};

@@ -36,7 +36,23 @@ class Dater {
     return {*agreed - *correction_, correction_};
   }
 
+  // Of a moment that has passed. A reading that a pause has parted from the time is taken again.
+  Reading read(Time then) {
+    for (;;) {
+      const Time before = std::chrono::steady_clock::now();
+      Reading reading = read();
+      if (std::chrono::steady_clock::now() - before > kMostError) continue;
+      reading.date -= std::chrono::floor<Date::duration>(before - then);
+      // Errors must not change the order of two moments.
+      const std::scoped_lock lock(mutex_);
+      if (reading.date > latest_ || reading.date < latest_ - 2 * kMostError) latest_ = reading.date;
+      return {latest_, reading.correction};
+    }
+  }
+
  private:
+  static constexpr std::chrono::milliseconds kMostError{10};
+
   // The machine's clock may be set meanwhile.
   Date guess() const {
     const Time now = std::chrono::steady_clock::now();
@@ -45,7 +61,8 @@ class Dater {
   }
 
   const AgreedDate agreed_date_;
-  mutable std::mutex mutex_;  // guards the next two
+  mutable std::mutex mutex_;  // guards the next three
+  Date latest_;
   mutable std::optional<std::pair<Time, Date>> first_guess_;
   mutable std::optional<Date::duration> correction_;
 };

@@ -64,7 +64,7 @@ void Listener::listen(const std::stop_token& stop) {
 
 void Listener::read(const std::stop_token& stop) {
   FeedReader reader([&](std::span<std::uint8_t> out) { return receive(out, reader, stop); },
-                    [this] { return dater_.read().date; });
+                    [this] { return dater_.read(heard_until_).date; });
   while (!stop.stop_requested()) {
     FeedPacket packet = reader.next();
     const std::scoped_lock lock(mutex_);
@@ -73,14 +73,25 @@ void Listener::read(const std::stop_token& stop) {
   }
 }
 
+// A listener that is behind finds the silences that it would have found on time.
+std::optional<FeedDatagram> Listener::next_within(Duration patience, const std::stop_token& stop) {
+  if (!coming_) coming_ = tap_.next(patience, stop);
+  if (!coming_) read_until_ = std::chrono::steady_clock::now();
+  if (!coming_ || coming_->arrival > heard_until_ + patience) {
+    heard_until_ += patience;
+    return std::nullopt;
+  }
+  read_until_ = heard_until_ = coming_->arrival;
+  return std::exchange(coming_, std::nullopt);
+}
+
 // A datagram's MPEG-TS. Empty at a silence.
 std::optional<Bytes> Listener::next_in_order(const std::stop_token& stop) {
   for (;;) {
     if (std::optional<Bytes> payload = rtp_.next_payload()) return payload;
     const bool is_waiting = rtp_.is_waiting();
     std::optional<FeedDatagram> next =
-        tap_.next(is_waiting ? RtpSequencer::kPatience : FeedReader::kSilence, stop);
-    read_until_ = next ? next->arrival : std::chrono::steady_clock::now();
+        next_within(is_waiting ? RtpSequencer::kPatience : FeedReader::kSilence, stop);
     if (!next && !is_waiting) return std::nullopt;
     if (!next) {
       rtp_.give_up_waiting();
@@ -96,9 +107,9 @@ std::optional<Bytes> Listener::next_in_order(const std::stop_token& stop) {
 
 // Empty at a silence.
 void Listener::spool(ByteView datagram) {
-  const Dater::Reading now = dater_.read();
-  spool_.add(now.date + now.best_correction(), datagram,
-             now.correction ? std::nullopt : std::optional(std::chrono::steady_clock::now()));
+  const Dater::Reading heard = dater_.read(heard_until_);
+  spool_.add(heard.date + heard.best_correction(), datagram,
+             heard.correction ? std::nullopt : std::optional(heard_until_));
 }
 
 std::size_t Listener::receive(std::span<std::uint8_t> out, FeedReader& reader,

@@ -31,6 +31,7 @@ class Listener {
  private:
   void listen(const std::stop_token& stop);
   void read(const std::stop_token& stop);
+  std::optional<FeedDatagram> next_within(Duration patience, const std::stop_token& stop);
   std::optional<Bytes> next_in_order(const std::stop_token& stop);
   std::size_t receive(std::span<std::uint8_t> out, FeedReader& reader, const std::stop_token& stop);
   void spool(ByteView datagram);
@@ -41,6 +42,8 @@ class Listener {
   Tap tap_;
   RtpSequencer rtp_;
   CopyFilter copies_;
+  std::optional<FeedDatagram> coming_;                   // after a silence that has yet to be told
+  Time heard_until_ = std::chrono::steady_clock::now();  // the latest datagram, or silence
   Bytes datagram_;
   ByteView unread_;
   std::atomic<Time> read_until_;  // all that came before has been read

@@ -1,6 +1,5 @@
 #include "film/capture/feed/port.h"
 
-#include <netinet/in.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -42,17 +41,15 @@ class Ports::Port {
   void receive(const std::stop_token& stop) {
     // Linux wakes the reader even of a socket that is not connected.
     const std::stop_callback wake(stop, [this] { shutdown(socket_.get(), SHUT_RD); });
+    SocketReader reader(socket_, opened_);
     Bytes datagram(UINT16_MAX);
     while (!stop.stop_requested()) {
-      sockaddr_in from{};
-      socklen_t from_bytes = sizeof from;
-      const ssize_t got = recvfrom(socket_.get(), datagram.data(), datagram.size(), 0,
-                                   reinterpret_cast<sockaddr*>(&from), &from_bytes);
-      if (got < 0) mend();
-      if (got <= 0) continue;
+      const std::optional<Receipt> got = reader.read(datagram);
+      if (!got) mend();
+      if (!got || got->bytes == 0) continue;
       const std::scoped_lock lock(mutex_);
       for (Tap* tap : taps_) {
-        tap->deliver(ntohl(from.sin_addr.s_addr), ByteView(datagram).first(got));
+        tap->deliver(got->sender, ByteView(datagram).first(got->bytes), got->arrival);
       }
     }
   }
@@ -63,6 +60,7 @@ class Ports::Port {
 
   FeedUrl url_;
   std::uint32_t own_ip_;
+  const Time opened_ = std::chrono::steady_clock::now();
   os::Descriptor socket_;
   std::mutex mutex_;  // guards the next
   std::set<Tap*> taps_;
@@ -112,14 +110,14 @@ std::uint64_t Tap::dropped() const {
   return dropped_;
 }
 
-void Tap::deliver(std::uint32_t sender, ByteView bytes) {
+void Tap::deliver(std::uint32_t sender, ByteView bytes, Time arrival) {
   const std::scoped_lock lock(mutex_);
   if (waiting_bytes_ > kMostWaitingBytes) {
     ++dropped_;
     return;
   }
   waiting_bytes_ += cost_of(bytes);
-  waiting_.push_back({sender, Bytes(bytes.begin(), bytes.end())});
+  waiting_.push_back({sender, Bytes(bytes.begin(), bytes.end()), arrival});
   arrived_.notify_one();
 }
 

@@ -15,7 +15,7 @@ namespace kvod::capture {
 struct FeedDatagram {
   std::uint32_t sender = 0;
   Bytes bytes;
-  Time arrival = std::chrono::steady_clock::now();
+  Time arrival;
 };
 
 class Tap;
@@ -52,7 +52,7 @@ class Tap {
 
   // Empty if none comes in time.
   std::optional<FeedDatagram> next(Duration patience, const std::stop_token& stop);
-  void deliver(std::uint32_t sender, ByteView bytes);  // from the socket's thread
+  void deliver(std::uint32_t sender, ByteView bytes, Time arrival);  // from the socket's thread
   std::uint64_t dropped() const;  // datagrams, since the reader was too far behind
 
  private:

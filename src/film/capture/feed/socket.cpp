@@ -6,8 +6,11 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstring>
 #include <memory>
-#include <optional>
+
+#include "base/os/wall_clock.h"
 
 namespace kvod::capture {
 namespace {
@@ -62,6 +65,22 @@ os::Descriptor new_socket() {
       os::checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"));
 }
 
+std::optional<Receipt> receive(const os::Descriptor& socket, std::span<std::uint8_t> room,
+                               int flags) {
+  sockaddr_in from{};
+  iovec bytes{room.data(), room.size()};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr header{&from, sizeof from, &bytes, 1, control.data(), control.size()};
+  const ssize_t got = recvmsg(socket.get(), &header, flags);
+  if (got < 0) return std::nullopt;
+  timespec stamp{};  // a socket that has been shut down gives none
+  if (const cmsghdr* note = CMSG_FIRSTHDR(&header)) {
+    std::memcpy(&stamp, CMSG_DATA(note), sizeof stamp);
+  }
+  return Receipt{ntohl(from.sin_addr.s_addr), static_cast<std::size_t>(got),
+                 os::from_wall_clock(stamp)};
+}
+
 }  // namespace
 
 bool is_within_reach(const FeedUrl& url) {
@@ -74,6 +93,7 @@ os::Descriptor open_socket(const FeedUrl& url, std::uint32_t own_ip) {
   os::Descriptor socket = new_socket();
   os::checked(set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBytes), action);
   os::checked(set_option(socket, SOL_SOCKET, SO_RCVTIMEO, timeval{.tv_sec = 1}), action);
+  os::checked(set_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1), action);
   // Otherwise it would hear what any other socket of the machine has joined, on any network.
   os::checked(set_option(socket, IPPROTO_IP, IP_MULTICAST_ALL, 0), action);
   // A socket for all the machine's addresses must leave its port open to groups.
@@ -83,6 +103,21 @@ os::Descriptor open_socket(const FeedUrl& url, std::uint32_t own_ip) {
   os::checked(bind_to(socket, url.address), action);
   if (url.address.is_multicast()) os::checked(join(socket, url, own_ip), action);
   return socket;
+}
+
+std::optional<Receipt> SocketReader::read(std::span<std::uint8_t> room) {
+  const Time began = std::chrono::steady_clock::now();
+  std::optional<Receipt> receipt = receive(socket_, room, MSG_DONTWAIT);
+  if (!receipt) {
+    empty_at_ = began;
+    receipt = receive(socket_, room, 0);
+  }
+  if (!receipt) return std::nullopt;
+  // The kernel stamps by the machine's date, which may have been set since.
+  const Time now = std::chrono::steady_clock::now();
+  const bool is_possible = receipt->arrival >= empty_at_ && receipt->arrival <= now;
+  receipt->arrival = latest_ = is_possible ? std::max(latest_, receipt->arrival) : now;
+  return receipt;
 }
 
 void join_again(const os::Descriptor& socket, const FeedUrl& url, std::uint32_t own_ip) {
