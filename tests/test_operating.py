@@ -97,7 +97,7 @@ def test_status_sessions_and_metrics_show_the_audience(cluster, tmp_path):
 
     metrics = "".join(cluster.http(node, "/metrics")[1] for node in ("access:0", "access:1"))
     assert sum(map(float, re.findall(r"^kvod_sessions{.*} (\S+)", metrics, re.M))) == VIEWERS
-    bounded_labels = {"role", "node", "purpose", "event", "kind", "wire_version", "le"}
+    bounded_labels = {"role", "node", "purpose", "event", "kind", "cause", "wire_version", "le"}
     assert set(re.findall(r'(\w+)="', metrics)) <= bounded_labels
     boxes.kill()
 
