@@ -62,3 +62,11 @@ All 16 were run once more when the host was quiet, unchanged, and passed.
 Cores of its own do not protect a test from the host. Waiting for a quiet host before the timed tests was not built, and would not have helped here.
 Without the hang the timed tests would have taken about 25 minutes, so **the aim of 20 for the whole run is missed by far**. The machine was about two thirds idle meanwhile, so smaller claims are the next step.
 Of the untimed tests, the simulations under AddressSanitizer take most: 4,700 core-seconds.
+
+## Later failures
+
+| Failure | Cause | Cure |
+|---|---|---|
+| `test_plan_and_run_agree_when_the_buffer_is_full`: 141 newcomers were told "busy" in the first seconds of a cluster that was 14% full | By reading, a server's first few samples of its strain were the whole median, so a hiccup at its start passed for its capacity. It was not reproduced | [The governor](one-governor.md) starts the median from idle seconds, and a newcomer waits out a want of time |
+| The hang in libx265 | Not traced. It was in a master with a bounded rate, made two frames at a time | The tests make their masters one frame at a time. Ingest is as it was |
+| A new label of the metrics, and two files with one private name in a unity build | Their authors ran only their own parts' tests, and no sanitizer | Both were mended after the first whole run |
