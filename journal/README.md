@@ -209,6 +209,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 
 ## Scale
 
+- [Friday, with the store's groups and the governor](friday-with-groups-and-the-governor.md)
 - [The first Friday](first-friday.md)
 - [Planning in turns](planning-in-turns.md)
 - [Ten Fridays](ten-fridays.md)

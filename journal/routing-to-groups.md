@@ -104,3 +104,4 @@ groups came through the kill far worse than one:**
   that was off for over a week can bring back a block of somebody who was unblocked and forgotten.
   A restored store has the same gap.
 - The simulator elects in each group, but does not hand leaders back, or move slices.
+[Later runs](friday-with-groups-and-the-governor.md#when-a-machine-of-the-store-dies) showed that one group stalls viewers there too.
