@@ -93,6 +93,8 @@ groups came through the kill far worse than one:**
 | 4 | 3,941 and 7,871 ms | 5,271 | Isolation and refusal broken |
 | 1 | 645 and 1,814 ms | 0 | All kept |
 
+[Later runs](friday-with-groups-and-the-governor.md#when-a-machine-of-the-store-dies) showed that one group stalls viewers at a kill too.
+
 ## Left as it is
 
 - If the other groups are down while group 0 is restored by a file from before the split, both hold
@@ -104,4 +106,3 @@ groups came through the kill far worse than one:**
   that was off for over a week can bring back a block of somebody who was unblocked and forgotten.
   A restored store has the same gap.
 - The simulator elects in each group, but does not hand leaders back, or move slices.
-[Later runs](friday-with-groups-and-the-governor.md#when-a-machine-of-the-store-dies) showed that one group stalls viewers there too.
