@@ -25,7 +25,7 @@ httplib::Client& impatient(httplib::Client& client) {
 nlohmann::json answer_of(const Node& node, const httplib::Result& result) {
   const std::string name = node.name.to_string();
   if (!result) {
-    throw Error("{} {} at {}", name, http::why_no_answer(), node.second_address().to_string());
+    throw Error("{} {} at {}", name, http::why_no_answer(), node.health_address().to_string());
   }
   nlohmann::json body = nlohmann::json::parse(result->body, nullptr, false);
   if (!body.is_object()) throw Error("{} gave HTTP {} without JSON", name, result->status);
@@ -48,9 +48,9 @@ nlohmann::json AdminClient::post(const Node& node, const std::string& path,
   return answer_of(node, impatient(*client).Post(target, "", "application/json"));
 }
 
-nlohmann::json ask_troubles(const Node& gateway) {
-  httplib::Client client("http://" + gateway.second_address().to_string());
-  return answer_of(gateway, impatient(client).Get("/troubles"));
+nlohmann::json ask_troubles(const Node& node) {
+  httplib::Client client("http://" + node.health_address().to_string());
+  return answer_of(node, impatient(client).Get("/troubles"));
 }
 
 bool is_stopped(const Node& node) {
@@ -58,14 +58,14 @@ bool is_stopped(const Node& node) {
   const os::Descriptor fd(os::checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), action));
   const timeval patience{.tv_sec = kSecondsToConnect};
   os::checked(setsockopt(fd.get(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience), action);
-  const Address address = node.second_address();
+  const Address address = node.health_address();
   const sockaddr_in to{AF_INET, htons(address.port), {htonl(address.ip)}};
   return connect(fd.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to) != 0 &&
          errno == ECONNREFUSED;
 }
 
 std::optional<bool> ask_health(const Node& node) {
-  httplib::Client client("http://" + node.second_address().to_string());
+  httplib::Client client("http://" + node.health_address().to_string());
   const httplib::Result result = impatient(client).Get("/health");
   return result ? std::optional(result->status == 200) : std::nullopt;
 }

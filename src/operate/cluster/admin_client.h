@@ -30,7 +30,7 @@ std::optional<bool> ask_health(const Node& node);  // empty if it does not answe
 // Whether the node's machine says that nothing listens for it. One that is only silent may be
 // serving viewers behind a cut.
 bool is_stopped(const Node& node);
-// A gateway's {troubles}. Throws Error if it does not answer.
-nlohmann::json ask_troubles(const Node& gateway);
+// A gateway's or an API node's {troubles}. Throws Error if it does not answer.
+nlohmann::json ask_troubles(const Node& node);
 
 }  // namespace kvod::cluster

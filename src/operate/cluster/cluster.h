@@ -15,7 +15,7 @@
 // What the cluster file says. Every node and every operator's command reads the same one.
 namespace kvod::cluster {
 
-enum class Role : std::uint8_t { kStore, kServer, kAccess, kGateway, kRelay, kRecorder };
+enum class Role : std::uint8_t { kStore, kServer, kAccess, kGateway, kRelay, kRecorder, kApi };
 
 struct RoleFacts {
   Role role;
@@ -27,6 +27,7 @@ inline constexpr std::array kRoles{
     RoleFacts{Role::kStore, "store", 7400, 3},   RoleFacts{Role::kServer, "server", 7410, 3},
     RoleFacts{Role::kAccess, "access", 7420, 2}, RoleFacts{Role::kGateway, "gateway", 7554, 2},
     RoleFacts{Role::kRelay, "relay", 7440, 1},   RoleFacts{Role::kRecorder, "recorder", 7450, 2},
+    RoleFacts{Role::kApi, "api", 7600, 1},
 };
 constexpr const RoleFacts& facts_of(Role role) { return kRoles[raw(role)]; }
 constexpr bool has_a_folder(Role role) { return role != Role::kRelay; }
@@ -53,19 +54,21 @@ struct Flash {
 struct Node {
   NodeName name;
   // Servers and access nodes: UDP. Store members: TCP for
-  // clients. Gateways: TCP for RTSP. Relays: UDP.
+  // clients. Gateways: TCP for RTSP. Relays: UDP. API nodes: TCP.
   Address address;
   // TCP, on the next port. Servers, access nodes and recorders: administration. Store members:
   // their peers. Gateways: the web site.
   Address second_address() const {
     return {address.ip, static_cast<std::uint16_t>(address.port + 1)};
   }
+  // Where it answers /health.
+  Address health_address() const { return name.role == Role::kApi ? address : second_address(); }
   std::filesystem::path folder;   // absolute; all that the node keeps on disk
   std::string hub;                // of an access node or gateway: its boxes reach only that hub
   std::string site;               // the nodes of one may fail together; may be empty
   std::optional<double> streams;  // its own budget, in place of its role's
   std::optional<Flash> flash;
-  // Of a gateway that serves HTTPS: absolute, in PEM. Otherwise empty.
+  // Of a gateway or an API node that serves HTTPS: absolute, in PEM. Otherwise empty.
   std::filesystem::path certificate;
   std::filesystem::path private_key;
   // Lets a gateway send RTSP's film by UDP, which some cable boxes need. It is off because RTP has
@@ -78,7 +81,8 @@ struct Node {
   // How a gateway's players reach its web site, such as "https://tv.example/films". It has no slash
   // at its end, and is empty if the entry gives none.
   std::string public_url;
-  std::uint32_t group = 0;  // of a store member
+  std::uint32_t group = 0;                   // of a store member
+  std::vector<std::filesystem::path> inbox;  // absolute; the folders that an API node ingests from
 };
 
 // The core (servers to access nodes) or the plant (access nodes to boxes).

@@ -142,6 +142,16 @@ TEST_F(ClusterTest, AGatewayKeepsItsHubAndSendsRtspByUdpOnlyIfTold) {
   EXPECT_FALSE(gateways[1].rtsp_udp);
 }
 
+TEST_F(ClusterTest, AnApiNodeKeepsItsInboxAndCertificate) {
+  save(read(fmt::format("{}{}{}", kStore, kServer, R"(
+      access = [{ id = 0, address = "10.0.2.1" }]
+      api = [{ id = 0, address = "10.0.3.1", inbox = ["/srv/in", "new"], certificate = "a.pem" }])")));
+  const Node node = load(folder).node({Role::kApi, 0});
+  EXPECT_THAT(node.inbox, testing::ElementsAre("/srv/in", folder / "new"));
+  EXPECT_EQ(node.private_key, folder / "a.pem");
+  EXPECT_EQ(node.health_address().to_string(), "10.0.3.1:7600");
+}
+
 TEST_F(ClusterTest, APublicUrlIsAWebAddressWithAPlainPrefix) {
   const auto kept = [&](std::string_view url) {
     save(read(fmt::format(R"({}{}

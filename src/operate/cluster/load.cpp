@@ -130,6 +130,15 @@ std::string read_site(Table& table, Role role) {
   return site;
 }
 
+std::vector<fs::path> read_inbox(Table& table, const fs::path& state) {
+  std::vector<fs::path> folders;
+  for (const std::string& folder : table.texts("inbox")) {
+    if (folder.empty()) table.reject("inbox", "must not have an empty name");
+    folders.push_back((state / folder).lexically_normal());
+  }
+  return folders;
+}
+
 Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   const NodeName name{facts.role, static_cast<std::uint32_t>(table.integer("id", 0, kMaxId))};
   const std::optional<Address> address = parse_address(table.text("address"), facts.default_port);
@@ -157,7 +166,9 @@ Node read_node(Table& table, const RoleFacts& facts, const fs::path& state) {
   if ((facts.role == Role::kServer || facts.role == Role::kAccess) && table.has("streams")) {
     node.streams = table.number("streams", Budgets::kFewestStreams, Budgets::kMostStreams);
   }
-  if (facts.role == Role::kGateway && !table.text("certificate", "").empty()) {
+  if (facts.role == Role::kApi) node.inbox = read_inbox(table, state);
+  if ((facts.role == Role::kGateway || facts.role == Role::kApi) &&
+      !table.text("certificate", "").empty()) {
     node.certificate = read_path(table, "certificate", state, "");
     node.private_key = read_path(table, "private_key", state, node.certificate);
   }

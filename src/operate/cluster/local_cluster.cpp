@@ -24,7 +24,8 @@ std::optional<NodeName> find_unhealthy(const Cluster& cluster) {
       if (!member.serves()) return NodeName{Role::kStore, member.number};
     }
   }
-  for (const Role role : {Role::kServer, Role::kAccess, Role::kGateway, Role::kRecorder}) {
+  for (const Role role :
+       {Role::kServer, Role::kAccess, Role::kGateway, Role::kRecorder, Role::kApi}) {
     for (const Node& node : cluster.all(role)) {
       if (!is_healthy(node)) return node.name;
     }

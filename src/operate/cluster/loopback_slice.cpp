@@ -16,6 +16,7 @@ constexpr std::uint16_t kFirstGroupPort = 20'000;  // ends below the kernel's ow
 
 // Where each role's addresses begin within a slice.
 constexpr std::uint32_t kGateway = 1;
+constexpr std::uint32_t kApi = 2;
 constexpr std::uint32_t kStore = 10;
 constexpr std::uint32_t kRecorders = 20;
 constexpr std::uint32_t kServers = 257;
@@ -90,6 +91,8 @@ Cluster LoopbackSlice::lay_out(const std::filesystem::path& folder, Size size) c
   add(Role::kAccess, kAccessNodes, size.access_nodes);
   add(Role::kGateway, kGateway, size.gateway ? 1 : 0);
   add(Role::kRecorder, kRecorders, size.recorders);
+  add(Role::kApi, kApi, size.api ? 1 : 0);
+  if (size.api) cluster.nodes.back().inbox = {root / "inbox"};
   return cluster;
 }
 

@@ -114,6 +114,9 @@ toml::table to_toml(const Cluster& cluster) {
       entry.insert("certificate", path_text(cluster, node.certificate));
       entry.insert("private_key", path_text(cluster, node.private_key));
     }
+    toml::array inbox;
+    for (const fs::path& folder : node.inbox) inbox.push_back(path_text(cluster, folder));
+    if (!inbox.empty()) entry.insert("inbox", inbox);
     list.as_array()->push_back(std::move(entry));
   }
   return root;
