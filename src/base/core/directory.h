@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/core/address.h"
+#include "base/core/level.h"
 #include "base/core/title.h"
 
 namespace kvod {
@@ -68,6 +69,7 @@ class Directory {
   // The access nodes that share a hub with `node`, which is among them, in order of id.
   std::vector<AccessId> hub_of(AccessId node) const;
 
+  Level level = Level::kFirst;  // nodes learn of a raise at different times
   std::map<ServerId, Address> servers;
   std::map<ServerId, std::string> sites;  // a server with none is a site of its own
   std::map<ServerId, std::shared_ptr<const Inventory>> inventories;
