@@ -28,6 +28,17 @@ struct About {
   bool operator==(const About&) const = default;
 };
 
+// When a programme was on a channel, by its guide. Its recording has some padding around that.
+struct Airing {
+  std::string channel;
+  Date starts;
+  Date ends;
+  std::optional<Date> recorded_since;  // of frame 0; empty in an edition that was made of a master
+  std::uint32_t revision = 0;          // rises with each correction
+
+  bool operator==(const Airing&) const = default;
+};
+
 // When a session may begin.
 struct LicenceWindow {
   std::optional<std::chrono::sys_seconds> opens;
@@ -90,8 +101,20 @@ struct Title {
   // If its edition has renditions: the main asset, and then those from the best to the least.
   std::vector<Variant> variants;
   FrameIndex missing_frames = 0;  // for which its feed or master had no picture
+  std::optional<Airing> airing;
 
   Seconds missing() const { return timeline.time_of(missing_frames); }
+  // Where a viewer with no place begins.
+  FrameIndex opening_frame() const {
+    if (!airing || !airing->recorded_since) return 0;
+    return timeline.extent.clamp(
+        timeline.frame_at(to_seconds(airing->starts - *airing->recorded_since)));
+  }
+  // Whether only padding is left, so that a viewer who has got there has finished.
+  bool is_over_at(FrameIndex frame) const {
+    return airing && airing->recorded_since &&
+           timeline.time_of(frame) >= to_seconds(airing->ends - *airing->recorded_since);
+  }
 
   // The catalog keeps kbit/s, since an operator may change the size of a stream. Leases count in
   // thousandths of a stream, and a box takes no title for less than a hundredth.

@@ -23,7 +23,7 @@ Json describe_screens(const store::Places& places, const Title* title) {
   for (const store::SavedPlace* saved : places.choices()) {
     screens.push_back({{"screen", saved->screen},
                        {"frame", place_in(title, *saved).frame},
-                       {"finished", saved->place.finished},
+                       {"finished", place_in(title, *saved).finished},
                        {"evidence", kEvidence.at(static_cast<std::size_t>(saved->place.evidence))},
                        {"unattended", saved->unattended},
                        {"reached_at", date_if_known(saved->reached)}});

@@ -45,7 +45,7 @@ std::vector<NextUp> find_next_up(const Viewings& viewings, const Directory& dire
       continue;
     }
     const store::SavedPlace* saved = place_in(viewings, title);
-    if (saved != nullptr && saved->place.finished) continue;
+    if (saved != nullptr && saved->in(title).finished) continue;
     // Two cuts of one episode may have one number.
     const bool is_the_last = &title == watched->second.episode;
     if (!is_the_last && number_of(title) == number_of(*watched->second.episode)) continue;

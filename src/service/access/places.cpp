@@ -39,6 +39,14 @@ store::Parting parting_of(const wire::Save& save) {
   return save.ending().viewer_left() || was_watching ? kViewerLeft : kClosed;
 }
 
+// A programme may overrun into its padding, so a session that never closed goes on there.
+FrameIndex frame_to_open(const store::SavedPlace& saved, const Title& title) {
+  const Place place = saved.in(title);
+  const bool is_over =
+      saved.parting == store::Parting::kNone ? saved.place.finished : place.finished;
+  return is_over || place.frame == 0 ? title.opening_frame() : place.frame;
+}
+
 }  // namespace
 
 store::Save read_save(const wire::Save& request, SubscriberId subscriber, std::uint8_t screen,
@@ -84,8 +92,10 @@ void write_recalled(const store::Recalled& stored, const store::SavedPlace* chos
                     const Title& title, wire::ToBox& answer) {
   wire::Recalled& recalled = *answer.mutable_recalled();
   if (chosen != nullptr) {
-    recalled.set_frame(chosen->in(title).resume_frame());
+    recalled.set_frame(frame_to_open(*chosen, title));
     recalled.set_evidence(static_cast<std::uint32_t>(chosen->place.evidence));
+  } else if (title.opening_frame() > 0) {
+    recalled.set_frame(title.opening_frame());
   }
   for (const FrameIndex bookmark : store::bookmarks_in(title, stored.bookmarks)) {
     recalled.add_bookmarks(bookmark);
@@ -95,7 +105,7 @@ void write_recalled(const store::Recalled& stored, const store::SavedPlace* chos
     wire::Recalled::Other& other = *recalled.add_others();
     other.set_screen(saved->screen);
     other.set_frame(saved->in(title).frame);
-    other.set_finished(saved->place.finished);
+    other.set_finished(saved->in(title).finished);
     other.set_evidence(static_cast<std::uint32_t>(saved->place.evidence));
     other.set_reached_at(saved->reached.time_since_epoch() / std::chrono::seconds(1));
     if (recalled.others_size() > kMostOtherPlaces || answer.ByteSizeLong() > auth::kMaxMessage) {

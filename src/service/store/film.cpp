@@ -81,7 +81,8 @@ Film Film::of(const Title& title) {
           .about = {title.about},
           .window = {title.window},
           .own_labels = {title.labels},
-          .protection = {title.protection}};
+          .protection = {title.protection},
+          .airing = {title.airing}};
 }
 
 bool Film::has_id(std::string_view id) const {
@@ -131,6 +132,8 @@ Title Film::title(const Edition& edition) const {
                .rate_kbps = edition.asset.rate_kbps,
                .video = edition.asset.video};
   joined.missing_frames = edition.missing_frames;
+  joined.airing = airing.value;
+  if (joined.airing && edition.master != 0) joined.airing->recorded_since.reset();
   joined.protection = protection.value;
   joined.protection_set_at = std::chrono::milliseconds(protection.version);
   if (!is_latest) joined.about.poster = 0;  // the poster is stored beside the latest edition alone

@@ -246,7 +246,7 @@ struct Film {
     return std::tie(film.identity, film.name, film.current, film.retired, film.copies, film.about,
                     film.window, film.sidecar_labels, film.own_labels, film.delivered,
                     film.lapsed_labels, film.protection, film.answered, film.described,
-                    film.rollbacks, film.purged_current);
+                    film.rollbacks, film.purged_current, film.airing);
   }
 
   bool operator==(const Film&) const = default;
@@ -271,6 +271,7 @@ struct Film {
   Versioned<std::vector<std::uint64_t>> described;
   Versioned<std::vector<EditionTrace>> rollbacks;  // the editions that were rejected, oldest first
   Versioned<std::optional<EditionTrace>> purged_current;  // the last to be purged while current
+  Versioned<std::optional<Airing>> airing;
   // These only grow, so that no repeat is taken for news.
   std::set<std::string> delivered_as;  // names and ids
   std::set<MasterHash> masters;        // those of purged editions too

@@ -61,8 +61,8 @@ const SavedPlace* last_reached(const std::vector<SavedPlace>& slots, const Saved
 
 Place SavedPlace::in(const Title& edition) const {
   const FrameIndex last = std::max<FrameIndex>(edition.timeline.extent.last(), 0);
-  return {std::clamp<FrameIndex>(place.frame + edition.place_shift, 0, last), place.finished,
-          place.evidence};
+  const FrameIndex frame = std::clamp<FrameIndex>(place.frame + edition.place_shift, 0, last);
+  return {frame, place.finished || edition.is_over_at(frame), place.evidence};
 }
 
 std::vector<FrameIndex> bookmarks_in(const Title& edition, const std::vector<FrameIndex>& stored) {

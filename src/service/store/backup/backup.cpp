@@ -37,7 +37,8 @@ bool is_of_the_origin(const std::string& key) {
 bool is_of_the_catalog(const std::string& key) {
   return !key.starts_with(keys::kViewings) && !key.starts_with(keys::kRecords) &&
          !key.starts_with(keys::kOrders) && !key.starts_with(keys::kAttached) &&
-         !key.starts_with(keys::kCaptures) && !is_of_the_origin(key);
+         !key.starts_with(keys::kCaptures) && !key.starts_with(keys::kChannels) &&
+         !is_of_the_origin(key);
 }
 
 // Takes entries in the order of a backup, where a pack comes after the keys that hide parts of it.
@@ -458,8 +459,8 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
     add(store.gather(reader_of(range)));
   }
   add(store.gather(reader_of(keys_under(keys::kOrders))));
-  for (const std::string_view prefix :
-       {keys::kOldTitles, keys::kFilms, keys::kPurged, keys::kZone, keys::kCaptures}) {
+  for (const std::string_view prefix : {keys::kOldTitles, keys::kFilms, keys::kPurged, keys::kZone,
+                                        keys::kCaptures, keys::kChannels}) {
     add(instants.read(client, keys_under(prefix)));
   }
   for (int slice = 0; slice < kSlices; ++slice) {

@@ -36,4 +36,16 @@ Json Batches::commit(std::vector<Json> operations) {
   return inner_results(result);
 }
 
+std::vector<Entry> read_each(Client& client, const std::vector<std::string>& keys) {
+  std::vector<Entry> entries;
+  Batches batches(client);
+  for (const std::string& key : keys) {
+    batches.add(get(one_key(key)), [&](const Json& result) {
+      if (std::optional<Entry> entry = found(result)) entries.push_back(*std::move(entry));
+    });
+  }
+  batches.flush();
+  return entries;
+}
+
 }  // namespace kvod::store

@@ -33,4 +33,7 @@ class Batches {
   std::size_t bytes_ = 0;
 };
 
+// Those of the keys that the store has, in their order.
+std::vector<Entry> read_each(Client& client, const std::vector<std::string>& keys);
+
 }  // namespace kvod::store

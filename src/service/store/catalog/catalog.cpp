@@ -345,16 +345,14 @@ std::vector<Film> Catalog::find_films(const std::vector<std::string>& names,
     client_->scan(prefix, 0,
                   [&](const Entry& entry) { found_keys.insert(decode_name(entry.value)); });
   }
+  return read_films(found_keys);
+}
+
+std::vector<Film> Catalog::read_films(const std::set<FilmKey>& wanted) {
+  std::vector<std::string> names(wanted.size());
+  std::ranges::transform(wanted, names.begin(), keys::film);
   std::vector<Film> films;
-  Batches batches(*client_);
-  for (const FilmKey key : found_keys) {
-    batches.add(get(one_key(keys::film(key))), [&](const Json& result) {
-      if (const std::optional<Entry> film = found(result)) {
-        films.push_back(decode_film(film->value));
-      }
-    });
-  }
-  batches.flush();
+  for (const Entry& entry : read_each(*client_, names)) films.push_back(decode_film(entry.value));
   return films;
 }
 

@@ -74,6 +74,7 @@ class Catalog {
   std::optional<Title> find(std::string_view name);  // never a retired one
   std::optional<Title> find(TitleId id);
   std::optional<Film> find_film(FilmKey key);
+  std::vector<Film> read_films(const std::set<FilmKey>& wanted);  // those of them that there are
   // The films that have or had one of these names or ids, or may have been made from this master.
   // It follows prepare_to_change().
   std::vector<Film> find_films(const std::vector<std::string>& names,

@@ -64,6 +64,27 @@ EditionTrace read_trace(const stored::Film::EditionTrace& in) {
   return {in.order(), in.keys(), TitleId{in.place_basis()}, in.shift_s()};
 }
 
+void write_airing(const Airing& airing, stored::Film::Airing& out) {
+  out.set_channel(airing.channel);
+  out.set_starts_ms(airing.starts.time_since_epoch().count());
+  out.set_ends_ms(airing.ends.time_since_epoch().count());
+  if (airing.recorded_since) {
+    out.set_recorded_since_ms(airing.recorded_since->time_since_epoch().count());
+  }
+  out.set_revision(airing.revision);
+}
+
+Airing read_airing(const stored::Film::Airing& in) {
+  const auto date = [](std::int64_t ms) {
+    constexpr std::int64_t kYear2200 = 7'258'118'400'000;  // so that a Duration holds any span
+    if (ms < 0 || ms > kYear2200) throw Error("a programme has an impossible date");
+    return Date(std::chrono::milliseconds(ms));
+  };
+  Airing airing{in.channel(), date(in.starts_ms()), date(in.ends_ms()), {}, in.revision()};
+  if (in.has_recorded_since_ms()) airing.recorded_since = date(in.recorded_since_ms());
+  return airing;
+}
+
 void write_decisions(const Film& film, stored::Film& out) {
   const Answered& answered = film.answered.value;
   out.mutable_answered()->set_had_unnoted_option(answered.had_unnoted_option);
@@ -305,6 +326,7 @@ std::string encode(const Film& film) {
   add_all(out.mutable_masters(), film.masters);
   add_all(out.mutable_seen(), film.seen);
   write_decisions(film, out);
+  if (film.airing.value) write_airing(*film.airing.value, *out.mutable_airing());
   out.set_version(film.version);
   std::apply([&](const auto&... part) { (out.add_part_versions(part.version), ...); },
              Film::parts(film));
@@ -334,6 +356,7 @@ Film decode_film(std::string_view value) {
     film.protection.value = read_protection(in.protection(), film.delivered.value);
   }
   read_description(in.description(), film);
+  if (in.has_airing()) film.airing.value = read_airing(in.airing());
   for (const auto& edition : in.editions()) {
     film.editions.emplace(TitleId{edition.id()}, read_edition(edition));
   }

@@ -26,6 +26,7 @@ inline constexpr std::string_view kIndex = "index/";        // by which commands
 inline constexpr std::string_view kOldNames = "name/";      // the index of the old titles
 inline constexpr std::string_view kArriving = "arriving/";  // titles whose copies are being placed
 inline constexpr std::string_view kCaptures = "capture/";   // orders to record a feed
+inline constexpr std::string_view kChannels = "channel/";   // feeds that are recorded by a guide
 inline constexpr std::string_view kAttached = "attached/";  // posters and subtitles
 inline constexpr std::string_view kDisks = "disk/";         // what each server last had
 inline constexpr std::string_view kRenewed = "renewed/";  // written as each server renews its entry
