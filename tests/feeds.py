@@ -94,6 +94,17 @@ def two_paths(short: str, long: str, longer_by_s: float, dropout_s: tuple[float,
         relaying.result()
 
 
+def write_guide(file: Path, start: int, *programmes: tuple[str, int, int]) -> None:
+    """Each has a title, and begins and ends so many seconds after the start."""
+    def spelt(offset: int) -> str:
+        return time.strftime("%Y%m%d%H%M%S +0100", time.gmtime(start + offset + 3600))
+
+    file.write_text("<tv>" + "".join(
+        f'<programme channel="one.example" start="{spelt(begins)}" stop="{spelt(ends)}">'
+        f'<title>{title}</title><episode-num system="xmltv_ns">0.{number}.</episode-num>'
+        "</programme>" for number, (title, begins, ends) in enumerate(programmes)) + "</tv>")
+
+
 def order(cluster: Cluster, url: str, *flags: object, name: str = TITLE) -> None:
     """Returns once both recorders are listening."""
     cluster.kvod("capture", url, "--name", name, *flags)

@@ -24,6 +24,7 @@ bool master_header(Dice& dice);
 bool closed_captions(Dice& dice);
 bool ladder_option(Dice& dice);
 bool cpix_file(Dice& dice);
+bool guide_file(Dice& dice);
 bool slice_headers(Dice& dice);
 bool backup_file(Dice& dice);
 bool stored_value(Dice& dice);
@@ -54,6 +55,7 @@ inline constexpr std::array kTargets{
     Target{"closed_captions", closed_captions, 2000},
     Target{"ladder_option", ladder_option, 10'000},
     Target{"cpix_file", cpix_file, 10'000},
+    Target{"guide_file", guide_file, 5000},
     Target{"slice_headers", slice_headers, 10'000},
     Target{"backup_file", backup_file, 300},
     Target{"stored_value", stored_value, 20'000},

@@ -1,6 +1,5 @@
 #include "film/capture/attendance.h"
 
-#include "film/capture/accounts.h"
 #include "film/capture/feed/clock.h"
 
 namespace kvod::capture {
@@ -13,16 +12,13 @@ std::string claim_of(std::uint32_t recorder) { return fmt::format("\trecorder {}
 
 }  // namespace
 
-std::set<std::uint32_t> Attendance::find_absent(Orders& stored, std::span<const Order> orders) {
+std::set<std::uint32_t> Attendance::find_absent(Orders& stored, std::set<std::uint32_t> named) {
   if (!own_ || !own_->is_ours()) own_.emplace(site_.cluster.store, claim_of(site_.recorder));
-  std::set<std::uint32_t> named;
-  for (const Order& order : orders) {
-    if (order.has_finished_ms()) continue;
-    named.merge(holders_of(order));
-  }
-  std::erase_if(named, [&](std::uint32_t recorder) {
-    return recorder == site_.recorder || stored.is_claimed(claim_of(recorder));
-  });
+  named.erase(site_.recorder);
+  std::vector<std::string> claims(named.size());
+  std::ranges::transform(named, claims.begin(), claim_of);
+  const std::set<std::string> claimed = stored.claimed_of(claims);
+  std::erase_if(named, [&](std::uint32_t each) { return claimed.contains(claim_of(each)); });
   std::erase_if(missed_since_, [&](const auto& each) { return !named.contains(each.first); });
   const Date now = site_.date();
   std::set<std::uint32_t> absent;

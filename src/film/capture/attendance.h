@@ -16,9 +16,9 @@ class Attendance {
   // Keeps the reference.
   explicit Attendance(const Site& site) : site_(site) {}
 
-  // Signs this recorder in, and returns the orders' holders that have been away for
-  // longer than a restart takes. Blocks, and throws Error.
-  std::set<std::uint32_t> find_absent(Orders& stored, std::span<const Order> orders);
+  // Signs this recorder in, and returns those of `named` that have been away for longer than a
+  // restart takes. Blocks, and throws Error.
+  std::set<std::uint32_t> find_absent(Orders& stored, std::set<std::uint32_t> named);
   // After the store has been away, the others need time to sign in again.
   void start_afresh() { missed_since_.clear(); }
 

@@ -23,15 +23,16 @@ bool overlap(const Order& one, const Order& other) {
   return one.from_ms() < other.until_ms() && other.from_ms() < one.until_ms();
 }
 
+}  // namespace
+
 // A feed that names a recorder's address is that one's. Otherwise those in another site come first,
 // and then the least busy.
-void deal_feeds(const Wish& wish, const Recorders& recorders, std::span<const Order> others,
-                Order& order) {
+std::vector<Order::Feed> deal_feeds(std::vector<std::string> urls, const Recorders& recorders,
+                                    std::map<std::uint32_t, double> busy) {
   if (recorders.empty()) throw UsageError("the cluster file has no [[recorder]]");
-  std::vector<std::string> urls = wish.urls;
   const std::size_t wanted = std::min(kRecordersEach, recorders.size());
   if (urls.size() == 1 && FeedUrl::parse(urls[0]).address.is_multicast()) {
-    urls.resize(wanted, wish.urls[0]);
+    urls.resize(wanted, std::string(urls[0]));
   }
   if (urls.size() != wanted) {
     throw UsageError(
@@ -44,10 +45,7 @@ void deal_feeds(const Wish& wish, const Recorders& recorders, std::span<const Or
       first == FeedUrl::parse(urls.back()).address) {
     throw UsageError("only one recorder can listen at {}: give each its own", first.to_string());
   }
-  std::map<std::uint32_t, int> busy;
-  for (const Order& other : others) {
-    for (const Order::Feed& feed : other.feeds()) busy[feed.recorder()] += overlap(order, other);
-  }
+  std::vector<Order::Feed> feeds;
   Recorders free = recorders;
   std::string taken_site;
   for (const std::string& url : urls) {
@@ -58,11 +56,12 @@ void deal_feeds(const Wish& wish, const Recorders& recorders, std::span<const Or
                         busy[recorder.first]);
     });
     taken_site = chosen->second.site;
-    Order::Feed& feed = *order.add_feeds();
+    Order::Feed& feed = feeds.emplace_back();
     feed.set_recorder(chosen->first);
     feed.set_url(url);
     free.erase(chosen);
   }
+  return feeds;
 }
 
 // Two programmes cannot come to one unicast port at once. 0.0.0.0 stands for every address, and
@@ -70,6 +69,9 @@ void deal_feeds(const Wish& wish, const Recorders& recorders, std::span<const Or
 void refuse_a_taken_port(const Order& order, std::span<const Order> others) {
   for (const Order& other : others) {
     if (other.id() == order.id() || other.has_finished_ms()) continue;
+    // A channel's programmes share its feed.
+    if (order.has_programme() && other.programme().channel() == order.programme().channel())
+      continue;
     for (const Order::Feed& feed : order.feeds()) {
       const auto rival = std::ranges::find(other.feeds(), feed.recorder(), &Order::Feed::recorder);
       if (rival == other.feeds().end()) continue;
@@ -87,6 +89,15 @@ void refuse_a_taken_port(const Order& order, std::span<const Order> others) {
   }
 }
 
+void give_id_and_key(Order& order) {
+  order.set_id(os::fresh_seed() | 1);
+  Key key;
+  ensure(RAND_bytes(key.data(), key.size()) == 1, "the system has randomness");
+  order.set_key(key.data(), key.size());
+}
+
+namespace {
+
 void set_terms(const Wish& wish, Order& order) {
   order.set_film_id_was_given(!wish.film_id.empty());
   order.set_film_id(wish.film_id.empty() ? order.name() : canonical(wish.film_id));
@@ -101,27 +112,24 @@ void refuse_a_taken_id(const std::string& id, store::Catalog& catalog) {
   }
 }
 
-std::vector<Order> unfinished(std::vector<Order> orders) {
-  std::erase_if(orders, [](const Order& order) { return order.has_finished_ms(); });
-  return orders;
-}
-
-std::vector<Order> read_all(Orders& orders) {
-  return orders.read([](const std::string& why) { throw Error("{}", why); });
+std::vector<Order> read_all(Orders& orders, Orders::Which which) {
+  return orders.read(which, [](const std::string& why) { throw Error("{}", why); });
 }
 
 // Those that are not called off, under their titles' present names. An order keeps the name that it
 // was given, and `titles rename` changes only the catalog.
 std::vector<Order> as_they_stand(std::vector<Order> orders, const store::StoreConfig& store) {
   std::erase_if(orders, is_called_off);
-  store::Catalog catalog(store);
+  std::set<FilmKey> begun;
+  for (const Order& order : orders) {
+    if (order.has_format()) begun.insert(FilmKey{order.id()});
+  }
+  std::map<std::uint64_t, std::string> names;
+  for (const store::Film& film : store::Catalog(store).read_films(begun)) {
+    names[raw(film.key)] = film.name.value;
+  }
   for (Order& order : orders) {
-    if (!order.has_format()) continue;
-    std::optional<Title> title = catalog.find(TitleId{order.id()});
-    for (const std::uint64_t id : order.final_ids()) {
-      if (!title) title = catalog.find(TitleId{id});
-    }
-    if (title) order.set_name(title->name);
+    if (names.contains(order.id())) order.set_name(names.at(order.id()));
   }
   return orders;
 }
@@ -151,7 +159,11 @@ Order draft_order(const Wish& wish, const Recorders& recorders, std::span<const 
       throw Error("the order for \"{}\" has the id '{}' already", other.name(), order.film_id());
     }
   }
-  deal_feeds(wish, recorders, others, order);
+  std::map<std::uint32_t, double> busy;
+  for (const Order& other : others) {
+    for (const Order::Feed& feed : other.feeds()) busy[feed.recorder()] += overlap(order, other);
+  }
+  for (const Order::Feed& feed : deal_feeds(wish.urls, recorders, busy)) *order.add_feeds() = feed;
   refuse_a_taken_port(order, others);
   return order;
 }
@@ -161,16 +173,15 @@ Desk::Desk(const store::StoreConfig& store)
       orders_(store),
       now_(store::ask_date(store, std::chrono::seconds(3)).value_or(store::date_now())) {}
 
-std::vector<Order> Desk::list() { return as_they_stand(read_all(orders_), store_); }
+std::vector<Order> Desk::list() {
+  return as_they_stand(read_all(orders_, Orders::Which::kAll), store_);
+}
 
 Order Desk::order(const Wish& wish, const Recorders& recorders) {
   store::Catalog catalog(store_);
   return orders_.add_beside([&](const std::vector<Order>& others) {
-    Order order = draft_order(wish, recorders, as_they_stand(unfinished(others), store_), now_);
-    order.set_id(os::fresh_seed() | 1);
-    Key key;
-    ensure(RAND_bytes(key.data(), key.size()) == 1, "the system has randomness");
-    order.set_key(key.data(), key.size());
+    Order order = draft_order(wish, recorders, as_they_stand(others, store_), now_);
+    give_id_and_key(order);
     catalog.prepare_to_change();
     if (catalog.find(order.name())) {
       throw Error("the catalog already has a title named '{}'", order.name());
@@ -183,7 +194,8 @@ Order Desk::order(const Wish& wish, const Recorders& recorders) {
 Order Desk::extend(const std::string& name, Seconds by) {
   constexpr int kMostMarks = 64;
   const std::uint64_t mark = os::fresh_seed();
-  const std::vector<Order> others = as_they_stand(unfinished(read_all(orders_)), store_);
+  const std::vector<Order> others =
+      as_they_stand(read_all(orders_, Orders::Which::kUnfinished), store_);
   const std::optional<Order> extended = amend(find(name), [&](Order& stored) {
     if (std::ranges::count(stored.extensions(), mark) > 0) return;
     const Date until = date_of_ms(stored.until_ms());
@@ -228,7 +240,7 @@ std::optional<Order> Desk::amend(const Order& order, const std::function<void(Or
 
 // A title may have been given the name of an order that waits. The one that began first is meant.
 Order Desk::find(const std::string& name) {
-  for (const Order& order : as_they_stand(unfinished(read_all(orders_)), store_)) {
+  for (const Order& order : as_they_stand(read_all(orders_, Orders::Which::kUnfinished), store_)) {
     if (order.name() == canonical(name)) return order;
   }
   throw Error("nothing called \"{}\" is being recorded, or waits to be", name);

@@ -27,6 +27,13 @@ struct RecorderEntry {
 };
 using Recorders = std::map<std::uint32_t, RecorderEntry>;  // by id
 
+// Gives two recorders one URL each, or both the same multicast one. `busy` is by their ids.
+std::vector<Order::Feed> deal_feeds(std::vector<std::string> urls, const Recorders& recorders,
+                                    std::map<std::uint32_t, double> busy);
+// Throws Error if it would share a unicast port with another programme.
+void refuse_a_taken_port(const Order& order, std::span<const Order> others);
+void give_id_and_key(Order& order);
+
 // With no I/O: the order, but for its id and its key. `others` are those in the
 // store.
 Order draft_order(const Wish& wish, const Recorders& recorders, std::span<const Order> others,

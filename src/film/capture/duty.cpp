@@ -40,6 +40,7 @@ std::vector<std::uint32_t> lacking_recorders(const Order& order,
                                              const std::set<std::uint32_t>& absent, Date now) {
   const Stage stage = stage_of(order, now);
   if (stage == Stage::kRecorded || stage == Stage::kMissed || stage == Stage::kCalledOff) return {};
+  if (is_distant(order, now)) return {};
   const bool is_over = stage == Stage::kFinishing;
   std::vector<std::uint32_t> lacking;
   for (const Order::Feed& feed : order.feeds()) {

@@ -225,6 +225,13 @@ Title make_asset(const Title& live, Replay& replay, const std::filesystem::path&
   return whole;
 }
 
+constexpr Seconds kDay = 86'400;
+
+Date kept_until(const Order& order) {
+  if (!order.has_keep_days()) return Date::max();
+  return after(date_of_ms(order.until_ms()), order.keep_days() * kDay);
+}
+
 // Whether the film's current edition is this one, on view or not.
 bool is_current(store::Catalog& catalog, const Order& order, std::uint64_t edition) {
   const std::optional<store::Film> film = catalog.find_film(FilmKey{order.id()});
@@ -282,8 +289,12 @@ bool list_live_edition(const Order& order, const Site& site) {
   store::Catalog catalog(site.cluster.store);
   Title title = title_of(order);
   const std::optional<Title> listed = catalog.find(title.id);
+  const auto revision_of = [](const std::optional<Airing>& airing) {
+    return airing ? airing->revision : 0;
+  };
   if (listed && listed->timeline == title.timeline &&
-      listed->missing_frames >= title.missing_frames) {
+      listed->missing_frames >= title.missing_frames &&
+      revision_of(listed->airing) >= revision_of(title.airing)) {
     return true;
   }
   // Nodes remember the title, so after a restore it may be all that knows of the latest end.
@@ -302,6 +313,7 @@ bool list_live_edition(const Order& order, const Site& site) {
       edition.missing_frames = std::max(edition.missing_frames, title.missing_frames);
       Extent& extent = edition.timeline.extent;
       if (title.timeline.extent.supersedes(extent)) extent = title.timeline.extent;
+      if (revision_of(title.airing) > revision_of(film.airing.value)) film.airing.set(title.airing);
     });
     return true;
   }
@@ -313,6 +325,11 @@ bool list_live_edition(const Order& order, const Site& site) {
   for (const store::Film& film : catalog.find_films({order.film_id()})) {
     if (film.key == title.film_key()) continue;  // the other recorder has just listed it
     if (film.has_id(order.film_id())) title.film_id = store::distinct_id(order.film_id(), title.id);
+  }
+  // Nobody is there to rename a programme's rival.
+  if (const auto rival = order.has_programme() ? catalog.find(title.name) : std::nullopt;
+      rival && rival->film_key() != title.film_key()) {
+    title.name = store::distinct_id(title.name, title.id);
   }
   title.labels = {order.labels().begin(), order.labels().end()};
   if (!order.protection().empty()) title.protection = store::decode_protection(order.protection());
@@ -374,22 +391,25 @@ void close_unlisted(const Order& order, const Site& site) {
   Orders(site.cluster.store).erase(order.id());
 }
 
+Date next_expiry(const Order& order) {
+  // A missed recording stays for a day, for the operator to see.
+  if (!order.has_finished_ms()) return after(date_of_ms(order.until_ms()), kDay);
+  if (order.live_edition_is_gone()) return kept_until(order);
+  // No grant is given or renewed for a retired edition.
+  return std::min<Date>(kept_until(order), date_of_ms(order.finished_ms()) + auth::Grant::kLasts);
+}
+
 void expire(const Order& order, const Site& site) {
-  constexpr Seconds kDay = 86'400;
   const Date now = site.date();
-  const Date until = date_of_ms(order.until_ms());
+  if (now < next_expiry(order)) return;
+  Orders orders(site.cluster.store);
   // A store that awaits its restore lacks the editions too, though they have not gone.
-  const auto is_stored = [&] { return Orders(site.cluster.store).has(order.id()); };
+  if (!orders.has(order.id())) return;
   if (!order.has_finished_ms()) {
-    // A missed recording stays for a day, for the operator to see.
-    if (!order.has_format() && now > after(until, kDay) && is_stored()) close_unlisted(order, site);
+    if (!order.has_format()) close_unlisted(order, site);
     return;
   }
-  const bool is_due = order.has_keep_days() && now >= after(until, order.keep_days() * kDay);
-  // No grant is given or renewed for a retired edition.
-  const bool viewers_have_gone = now >= date_of_ms(order.finished_ms()) + auth::Grant::kLasts;
-  if ((!is_due && !viewers_have_gone) || !is_stored()) return;
-
+  const bool is_due = now >= kept_until(order);
   if (is_due) {
     bool has_gone = true;
     for (const std::uint64_t id : order.final_ids()) has_gone &= withdraw(TitleId{id}, order, site);
@@ -398,8 +418,11 @@ void expire(const Order& order, const Site& site) {
     // Otherwise the operator has put the live edition back on view. If that was only for a while,
     // it has had viewers since.
     if (!withdraw(TitleId{order.id()}, order, site)) return;
+    if (order.has_keep_days()) {
+      orders.amend(order.id(), [](Order& stored) { stored.set_live_edition_is_gone(true); });
+    }
   }
-  if (is_due || !order.has_keep_days()) Orders(site.cluster.store).erase(order.id());
+  if (is_due || !order.has_keep_days()) orders.erase(order.id());
 }
 
 void export_recording(const Title& title, const ingest::Destination& cluster,

@@ -26,6 +26,9 @@ void close_unlisted(const Order& order, const Site& site);
 // them.
 void expire(const Order& order, const Site& site);
 
+// From when `expire` has work to do on an order that is finished, or has no format.
+Date next_expiry(const Order& order);
+
 // Writes as much of a live edition as has been stored, as plain MPEG-TS. It calls `open` only once
 // it has a block.
 void export_recording(const Title& title, const ingest::Destination& cluster,

@@ -1,7 +1,7 @@
 #include "film/capture/orders.h"
 
 #include "film/capture/cut/format.h"
-#include "service/store/etcd/client.h"
+#include "service/store/backup/batches.h"
 #include "service/store/etcd/store_name.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
@@ -53,7 +53,58 @@ TitleId mark_of(Order::CallOff how, std::uint64_t order) {
   return TitleId{order ^ (how == Order::FINAL ? 3 : 1)};
 }
 
+void apply_marks(Order& order, const std::function<bool(std::uint64_t)>& is_purged) {
+  for (const Order::CallOff how : {Order::UNLESS_HEARD, Order::FINAL}) {
+    if (!order.has_format() && is_purged(raw(mark_of(how, order.id())))) call_off(order, how);
+  }
+}
+
+// This sorts after the keys of all unfinished orders.
+std::string folder_of_finished() { return fmt::format("{}~/", store::keys::kCaptures); }
+
+// As an unfinished order, and as a finished one. A restore may leave it under both.
+std::vector<std::string> keys_of(std::uint64_t id) {
+  return {Orders::key_of(id), fmt::format("{}{:x}", folder_of_finished(), id)};
+}
+
+store::Json range_of(Orders::Which which) {
+  return which == Orders::Which::kAll
+             ? store::keys_under(store::keys::kCaptures)
+             : store::keys_between(store::keys::kCaptures, folder_of_finished());
+}
+
+void gather(const store::Entry& entry, StoredOrders& into) {
+  StoredOrder& stored = into[store::keys::id_in(entry.key)];
+  try {
+    Order order = store::decode_at(entry.key, entry.value, decode);
+    stored.is_misfiled |= stored.order.has_value() ||
+                          order.has_finished_ms() != entry.key.starts_with(folder_of_finished());
+    if (stored.order) merge(*stored.order, order);
+    stored.order = std::move(order);
+    stored.revision = entry.revision;
+  } catch (const Error& error) {
+    stored.why_unreadable = error.what();
+  }
+}
+
+std::vector<Order> by_their_starts(StoredOrders stored,
+                                   const std::function<void(const std::string&)>& unreadable) {
+  std::vector<Order> orders;
+  for (auto& [id, each] : stored) {
+    if (!each.why_unreadable.empty()) unreadable(each.why_unreadable);
+    if (each.order) orders.push_back(*std::move(each.order));
+  }
+  std::ranges::sort(orders, {}, &Order::from_ms);
+  return orders;
+}
+
+void refuse_the_unreadable(const std::string& why) { throw Error("{}", why); }
+
 }  // namespace
+
+bool is_distant(const Order& order, Date now) {
+  return order.has_programme() && date_of_ms(order.from_ms()) > now + std::chrono::hours(1);
+}
 
 Stage stage_of(const Order& order, Date now) {
   const bool is_over = now >= date_of_ms(order.until_ms());
@@ -129,6 +180,11 @@ void merge(const Order& other, Order& order) {
       own.set_spool_since_ms(theirs.spool_since_ms());
     }
   }
+  if (other.programme().revision() > order.programme().revision()) {
+    *order.mutable_programme() = other.programme();
+    order.set_name(other.name());
+  }
+  if (other.live_edition_is_gone()) order.set_live_edition_is_gone(true);
   call_off(order, other.call_off());
   order.set_gaps_until(std::max(order.gaps_until(), other.gaps_until()));
   order.set_missing_so_far(std::max(order.missing_so_far(), other.missing_so_far()));
@@ -161,58 +217,90 @@ std::string Orders::key_of(std::uint64_t id) {
   return fmt::format("{}{:x}", store::keys::kCaptures, id);
 }
 
-std::vector<Order> Orders::read(const std::function<void(const std::string&)>& unreadable) {
-  std::vector<Order> orders;
-  for (const store::Entry& entry : client_->read_all(store::keys_under(store::keys::kCaptures))) {
-    try {
-      orders.push_back(store::decode_at(entry.key, entry.value, decode));
-    } catch (const Error& error) {
-      unreadable(error.what());
-    }
+StoredOrders Orders::look_up(Which which) {
+  StoredOrders stored;
+  client_->scan_range(range_of(which), 0, [&](const store::Entry& one) { gather(one, stored); });
+  return stored;
+}
+
+// An order's two keys are read in one step, since it may move from one to the other.
+StoredOrders Orders::look_up(const std::set<std::uint64_t>& ids) {
+  StoredOrders stored;
+  store::Batches batches(*client_);
+  for (const std::uint64_t id : ids) {
+    stored[id];
+    std::vector<store::Json> reads;
+    for (const std::string& key : keys_of(id)) reads.push_back(store::get(store::one_key(key)));
+    batches.add(store::when({}, reads), [&](const store::Json& result) {
+      for (const store::Json& read : store::inner_results(result)) {
+        if (const std::optional<store::Entry> entry = store::found(read)) gather(*entry, stored);
+      }
+    });
   }
-  std::ranges::sort(orders, {}, [](const Order& order) { return order.from_ms(); });
+  batches.flush();
+  return stored;
+}
+
+std::vector<Order> Orders::read(Which which,
+                                const std::function<void(const std::string&)>& unreadable) {
+  std::vector<Order> orders = by_their_starts(look_up(which), unreadable);
+  if (which == Which::kUnfinished) std::erase_if(orders, std::mem_fn(&Order::has_finished_ms));
   return orders;
+}
+
+std::optional<std::int64_t> Orders::put_together(std::span<const StoredOrder> orders,
+                                                 const Guard& guard) {
+  std::vector conditions(1, store::last_changed(store::one_key(guard.key), guard.revision));
+  std::vector puts(1, store::put(guard.key, guard.value));
+  for (const StoredOrder& stored : orders) {
+    const Order& order = stored.order.value();
+    check(order);
+    conditions.push_back(store::last_changed(store::one_key(key_of(order.id())), stored.revision));
+    puts.push_back(store::put(key_of(order.id()), store::versioned(order)));
+  }
+  const store::Client::Committed done = client_->commit({store::when(conditions, puts)});
+  return store::held(done.results.at(0)) ? std::optional(done.revision) : std::nullopt;
 }
 
 void Orders::add(Order order) {
   check(order);
-  apply_marks(order);
-  const std::string key = key_of(order.id());
+  apply_marks(order, std::bind_front(&Orders::is_purged, this));
+  const std::vector<std::string> keys = keys_of(order.id());
   client_->commit(
-      {store::when({store::has_value(key, "")}, {store::put(key, store::versioned(order))})});
+      {store::when({store::has_value(keys[0], ""), store::has_value(keys[1], "")},
+                   {store::put(keys[order.has_finished_ms() ? 1 : 0], store::versioned(order))})});
 }
 
 Order Orders::add_beside(const std::function<Order(const std::vector<Order>&)>& draft) {
-  const store::Json all = store::keys_under(store::keys::kCaptures);
+  const std::string latest = "latest-order";
   while (true) {
-    std::vector<Order> others;
-    std::int64_t latest = 0;
-    for (const store::Entry& entry : client_->read_all(all)) {
-      others.push_back(store::decode_at(entry.key, entry.value, decode));
-      latest = std::max(latest, entry.revision);
-    }
-    Order order = draft(others);
-    check(order);
-    store::Json unchanged = store::last_changed(all, latest + 1);
-    unchanged["result"] = "LESS";
-    client_->commit(
-        {store::when({unchanged}, {store::put(key_of(order.id()), store::versioned(order))})});
-    if (has(order.id())) return order;
+    const std::int64_t revision = client_->read(latest).value_or(store::Entry{}).revision;
+    const StoredOrder stored{draft(read(Which::kUnfinished, refuse_the_unreadable))};
+    const std::uint64_t id = stored.order->id();
+    put_together({&stored, 1}, {latest, revision, store::encode(TitleId{id})});
+    if (has(id)) return *stored.order;
   }
 }
 
 std::optional<Order> Orders::find(std::uint64_t id) {
-  const std::optional<store::Entry> stored = client_->read(key_of(id));
-  return stored ? std::optional(decode(stored->value)) : std::nullopt;
+  StoredOrder stored = look_up(std::set{id}).at(id);
+  if (!stored.why_unreadable.empty()) refuse_the_unreadable(stored.why_unreadable);
+  return std::move(stored.order);
 }
 
-bool Orders::is_claimed(std::string_view name) {
-  return client_->read(store::keys::claim(name)).has_value();
+std::set<std::string> Orders::claimed_of(const std::vector<std::string>& names) {
+  std::vector<std::string> keys(names.size());
+  std::ranges::transform(names, keys.begin(), store::keys::claim);
+  std::set<std::string> claimed;
+  for (const store::Entry& claim : store::read_each(*client_, keys)) {
+    claimed.insert(names.at(std::ranges::find(keys, claim.key) - keys.begin()));
+  }
+  return claimed;
 }
 
 std::string Orders::name_of_store() { return store::name_of_store(*client_); }
 
-bool Orders::has(std::uint64_t id) { return client_->read(key_of(id)).has_value(); }
+bool Orders::has(std::uint64_t id) { return !store::read_each(*client_, keys_of(id)).empty(); }
 
 bool Orders::were_restored() {
   const std::optional<store::Entry> rebuilt = client_->read(store::keys::kRebuilt);
@@ -224,36 +312,54 @@ bool Orders::is_purged(std::uint64_t id) {
 }
 
 std::optional<Order> Orders::amend(std::uint64_t id, const std::function<void(Order&)>& change) {
-  const std::string key = key_of(id);
-  while (const std::optional<store::Entry> stored = client_->read(key)) {
-    Order order = decode(stored->value);
+  const std::vector<std::string> keys = keys_of(id);
+  while (true) {
+    StoredOrders stored;
+    std::map<std::string, std::string> values;
+    for (const store::Entry& entry : store::read_each(*client_, keys)) {
+      gather(entry, stored);
+      values[entry.key] = entry.value;
+    }
+    if (!stored[id].why_unreadable.empty()) refuse_the_unreadable(stored[id].why_unreadable);
+    if (!stored[id].order) return std::nullopt;
+    Order& order = *stored[id].order;
     change(order);
     check(order);
-    std::vector puts(1, store::put(key, store::versioned(order)));
-    if (const TitleId mark = mark_of(order.call_off(), id); is_called_off(order)) {
-      puts.push_back(store::put(store::keys::purged(mark), store::encode(mark)));
+    const std::size_t place = order.has_finished_ms() ? 1 : 0;
+    std::vector writes(1, store::put(keys[place], store::versioned(order)));
+    writes.push_back(store::erase(store::one_key(keys[1 - place])));
+    // What a guide has withdrawn, the next loading withdraws again.
+    if (is_called_off(order) && !order.programme().withdrawn()) {
+      const TitleId mark = mark_of(order.call_off(), id);
+      writes.push_back(store::put(store::keys::purged(mark), store::encode(mark)));
     }
-    const store::Json write = store::when({store::has_value(key, stored->value)}, puts);
+    const store::Json write = store::when(
+        {store::has_value(keys[0], values[keys[0]]), store::has_value(keys[1], values[keys[1]])},
+        writes);
     if (store::held(client_->commit({write}).results.at(0))) return order;
   }
-  return std::nullopt;
 }
 
-void Orders::apply_marks(Order& order) {
-  for (const Order::CallOff how : {Order::UNLESS_HEARD, Order::FINAL}) {
-    if (!order.has_format() && is_purged(raw(mark_of(how, order.id())))) call_off(order, how);
+// A restore asks about thousands of orders.
+bool Orders::is_among_the_purged(std::uint64_t id) {
+  if (!purged_) {
+    std::set<std::uint64_t> ids;
+    client_->scan(store::keys::kPurged, 0,
+                  [&](const store::Entry& mark) { ids.insert(store::keys::id_in(mark.key)); });
+    purged_ = std::move(ids);
   }
+  return purged_->contains(id);
 }
 
 std::vector<Order> Orders::repeat_call_offs() {
   std::vector<Order> unbegun;
   // The recorders report an order that cannot be read.
-  for (Order& order : read([](const std::string&) {})) {
+  for (Order& order : read(Which::kUnfinished, [](const std::string&) {})) {
     if (is_called_off(order)) continue;
-    apply_marks(order);
+    apply_marks(order, std::bind_front(&Orders::is_among_the_purged, this));
     const auto repeat = [&](Order& stored) { call_off(stored, order.call_off()); };
     if (is_called_off(order)) unbegun.push_back(amend(order.id(), repeat).value_or(order));
-    if (waits(order)) unbegun.push_back(order);
+    if (waits(order) && !order.has_programme()) unbegun.push_back(order);
   }
   return unbegun;
 }
@@ -266,14 +372,15 @@ std::optional<std::string> Orders::repeat_call_off(std::string& value) {
     return std::nullopt;  // the recorders report it
   }
   if (is_called_off(order)) return std::nullopt;
-  apply_marks(order);
+  apply_marks(order, std::bind_front(&Orders::is_among_the_purged, this));
   if (!is_called_off(order)) return std::nullopt;
   value = store::versioned(order);
   return order.name();
 }
 
 void Orders::erase(std::uint64_t id) {
-  client_->commit({store::erase(store::one_key(key_of(id)))});
+  const std::vector<std::string> keys = keys_of(id);
+  client_->commit({store::erase(store::one_key(keys[0])), store::erase(store::one_key(keys[1]))});
 }
 
 }  // namespace kvod::capture

@@ -45,6 +45,22 @@ std::string failure_of(const std::function<void()>& work) {
   }
 }
 
+// Asks the kernel once for each address.
+Reach remembered_reach() {
+  return [known = std::make_shared<std::map<std::pair<std::uint32_t, std::uint32_t>, bool>>()](
+             const FeedUrl& url) {
+    const auto [reach, is_new] = known->try_emplace({url.address.ip, url.interface});
+    if (is_new) reach->second = is_within_reach(url);
+    return reach->second;
+  };
+}
+
+std::set<std::uint64_t> ids_in(const Notes& notes) {
+  std::set<std::uint64_t> ids;
+  for (const Order& order : notes.orders()) ids.insert(order.id());
+  return ids;
+}
+
 ServerAddresses with_those_of(const Notes& notes, ServerAddresses servers) {
   for (const Notes::Server& server : notes.servers()) {
     servers[ServerId{server.id()}] = {server.ip(), static_cast<std::uint16_t>(server.port())};
@@ -56,6 +72,7 @@ ServerAddresses with_those_of(const Notes& notes, ServerAddresses servers) {
 
 Recorder::Recorder(Site site)
     : site_(std::move(site)),
+      near_(ids_in(inherited_)),
       servers_(with_those_of(inherited_, site_.in_file.servers)),
       following_(
           repeat([this, stored = std::shared_ptr<Orders>()](const std::stop_token& stop) mutable {
@@ -65,10 +82,14 @@ Recorder::Recorder(Site site)
       taking_up_(repeat([this](const std::stop_token&) { take_up(); }, kBetweenLooksAtTheDate)),
       tending_(repeat([this](const std::stop_token& stop) {
         if (const std::scoped_lock lock(mutex_); !has_read_orders_) return;
-        for_each_job([&](std::uint64_t id) { tend(id, stop); });
+        for (const std::uint64_t id : jobs_to_tend()) tend(id, stop);
         erase_spools(site_.folder, std::bind_front(&Recorder::is_spool_useless, this));
       })),
       noting_(repeat([this](const std::stop_token&) { keep_notes(); })) {}
+
+Recorder::Listed Recorder::Listed::of(const Order& order) {
+  return {timeline_of(order).extent, order.missing_so_far(), order.programme().revision()};
+}
 
 std::map<std::uint64_t, Recorder::Job> Recorder::jobs_in(const Notes& notes) const {
   std::map<std::uint64_t, Job> jobs;
@@ -84,22 +105,24 @@ bool Recorder::may_have_a_spool(const Order& order) const {
 }
 
 // A disk may be an old copy, so it puts no order back into the store.
-void Recorder::forget_notes_but_of(const std::vector<Order>& stored) {
+void Recorder::forget_notes_but_of(const StoredOrders& stored) {
   std::map<std::uint64_t, Job> noted;  // outlives the lock, since a take is slow to end
   const std::scoped_lock lock(mutex_);
   if (has_read_orders_) return;
   noted.swap(jobs_);
-  for (const Order& order : stored) jobs_.insert(noted.extract(order.id()));
+  for (const auto& [id, copy] : stored) {
+    if (copy.order) jobs_.insert(noted.extract(id));
+  }
+  std::erase_if(near_, [this](std::uint64_t id) { return !jobs_.contains(id); });
 }
 
 void Recorder::keep_notes() {
   std::unique_lock lock(mutex_);
   if (!has_read_orders_) return;
   Notes notes;
-  for (const auto& [id, job] : jobs_) {
-    if (names(job.order, site_.recorder) && !job.order.has_finished_ms()) {
-      *notes.add_orders() = job.order;
-    }
+  for (const std::uint64_t id : near_) {
+    const Order& order = jobs_.at(id).order;
+    if (names(order, site_.recorder) && !order.has_finished_ms()) *notes.add_orders() = order;
   }
   for (const auto& [id, address] : servers_) {
     Notes::Server& server = *notes.add_servers();
@@ -115,96 +138,165 @@ void Recorder::keep_notes() {
 
 // While the store is away the takes go on, by the orders as they were.
 void Recorder::follow(Orders& stored) {
-  if (!site_.agreed_date()) return;
+  const std::optional<Date> now = site_.agreed_date();
+  if (!now) return;
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [id, job] : jobs_) note_whether_near(id, job, *now);
+  }
   if (!failure_of([&] { read(stored); }).empty()) return attendance_.start_afresh();
-  for_each_job(std::bind_front(&Recorder::list, this));
+  for (const std::uint64_t id : near()) list(id);
+}
+
+void Recorder::note_whether_near(std::uint64_t id, const Job& job, Date now) {
+  const bool is_near =
+      job.is_at_work() || (!job.order.has_finished_ms() && !is_distant(job.order, now));
+  if (is_near) {
+    near_.insert(id);
+  } else {
+    near_.erase(id);
+  }
 }
 
 void Recorder::read(Orders& stored) {
-  const std::string store_name = stored.name_of_store();
-  std::string unreadable;
-  const std::vector<Order> orders = stored.read([&](const std::string& why) { unreadable = why; });
-  const Directory directory = read_servers_if_due(orders);
-  if (stored.name_of_store() != store_name) throw Error("the store has been made anew");
-  std::set<std::uint32_t> absent;
-  // A full store takes no claim, and its orders must still be followed.
-  failure_of([&] { absent = attendance_.find_absent(stored, orders); });
-
-  forget_notes_but_of(orders);
-  std::map<std::uint64_t, std::optional<Order>> all;
-  for_each_job([&](std::uint64_t id) { all[id]; });
-  for (const Order& order : orders) all[order.id()] = order;
-  for (const auto& each : all) {
-    const std::uint64_t id = each.first;
-    std::optional<Order> order = each.second;
-    const auto take_a_place = [&, known = find(id)](Order& copy) {
-      // What was held before a restart may be in the spool, and only a take can tell.
-      const std::optional<Date> held = known && known->take ? known->take->figures().held_since
-                                                            : noted_holding(copy, site_.recorder);
-      Account account = known && known->take ? known->take->figures().account : Account();
-      if (known && !known->is_at_work() && names(copy, site_.recorder)) {
-        const bool is_missed = stage_of(copy, site_.date()) == Stage::kMissed;
-        account.first_picture = is_missed ? date_of_ms(copy.until_ms()) : Date::max();
-      }
-      const bool has_noted = note_account(copy, site_.recorder, account);
-      return note_holding(copy, site_.recorder, held) ||
-             deal_again(copy, site_.recorder, is_within_reach, absent, site_.date()) || has_noted;
-    };
-    const std::string failure = failure_of([&] {
-      if (!order && !unreadable.empty()) return;  // it may be this one
-      order = reconcile(stored, store_name, order, find(id));
-      if (!order) return;
-      if (Order tried = *order; take_a_place(tried)) {
-        order = stored.amend(id, take_a_place).value_or(*order);
-      }
-      stop_at_its_end(stored, *order);
-    });
-    const bool inherits = !find(id) && order && may_have_a_spool(*order);
-    std::unique_lock lock(mutex_);
-    Job& job = jobs_[id];
-    job.has_unread_spool |= inherits;
-    job.why_unfollowed = failure;
-    store_name_ = store_name;
-    if (each.second) job.last_in = store_name;
-    if (order) {
-      merge(job.order, *order);
-      job.order = *order;
-    } else if (failure.empty() && unreadable.empty()) {
-      std::shared_ptr<TakeDriver> ended = std::move(job.take);
-      jobs_.erase(id);
-      lock.unlock();  // since a take is slow to end
-      ended.reset();
-      erase_spools(site_.folder, [id](std::uint64_t each, Duration) { return each == id; });
-    }
+  Round round{stored.name_of_store(), stored.were_restored(), {}, remembered_reach()};
+  // Only this thread writes the name.
+  if (!watch_ || round.store_name != store_name_) {
+    watch_ = std::make_unique<OrderWatch>(site_.cluster.store);
   }
+  watch_->deliver([&](const OrderWatch::News& news) {
+    // A full store takes no claim, and its orders must still be followed.
+    failure_of([&] { round.absent = attendance_.find_absent(stored, holders_of_near_orders()); });
+    std::set<std::uint64_t> ids = orders_to_look_at(round);
+    ids.insert(news.changed.begin(), news.changed.end());
+    StoredOrders copies =
+        news.concerns_all ? stored.look_up(Orders::Which::kAll) : stored.look_up(ids);
+    if (stored.name_of_store() != round.store_name) throw Error("the store has been made anew");
+    forget_notes_but_of(copies);
+    std::unique_lock lock(mutex_);
+    if (news.concerns_all) {
+      unreadable_.clear();
+      for (const auto& [id, job] : jobs_) copies[id];
+    }
+    lock.unlock();
+    for (const auto& [id, copy] : copies) follow_one(stored, round, id, copy);
+  });
+  failure_of([this] { read_servers_if_due(); });  // the takes go on by the addresses that they have
   std::unique_lock lock(mutex_);
   has_read_orders_ = true;
-  unreadable_ = unreadable;
-  absent_ = absent;
-  for (const auto& [server, address] : directory.servers) servers_[server] = address;
+  store_name_ = round.store_name;
+  absent_ = round.absent;
   lock.unlock();
-  recall_lost_orders(stored, orders);
+  recall_lost_orders(stored, round);
+}
+
+std::set<std::uint32_t> Recorder::holders_of_near_orders() const {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::uint32_t> holders;
+  for (const std::uint64_t id : near_) {
+    const Order& order = jobs_.at(id).order;
+    if (!order.has_finished_ms()) holders.merge(holders_of(order));
+  }
+  return holders;
+}
+
+// Those that this recorder is at work on, or has something to say about.
+std::set<std::uint64_t> Recorder::orders_to_look_at(const Round& round) const {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::uint64_t> ids;
+  for (const auto& [id, job] : jobs_) {
+    const bool may_go_back = round.were_restored && job.last_in != round.store_name;
+    if (job.is_at_work() || may_go_back || !job.why_unfollowed.empty()) ids.insert(id);
+  }
+  for (const std::uint64_t id : near_) {
+    const Job& job = jobs_.at(id);
+    if (ids.contains(id)) continue;
+    if (Order tried = job.order; take_a_place(&job, round, tried)) ids.insert(id);
+  }
+  return ids;
+}
+
+// Notes in the order what this recorder has of it, and takes a feed that lacks a recorder. Returns
+// whether that changes it.
+bool Recorder::take_a_place(const Job* job, const Round& round, Order& order) const {
+  const Date now = site_.date();
+  if (is_distant(order, now)) return false;
+  const bool has_a_take = job != nullptr && job->take;
+  // What was held before a restart may be in the spool, and only a take can tell.
+  const std::optional<Date> held =
+      has_a_take ? job->take->figures().held_since : noted_holding(order, site_.recorder);
+  Account account = has_a_take ? job->take->figures().account : Account();
+  if (job != nullptr && !job->is_at_work() && names(order, site_.recorder)) {
+    const bool is_missed = stage_of(order, now) == Stage::kMissed;
+    account.first_picture = is_missed ? date_of_ms(order.until_ms()) : Date::max();
+  }
+  const bool has_noted = note_account(order, site_.recorder, account);
+  return note_holding(order, site_.recorder, held) ||
+         deal_again(order, site_.recorder, round.can_hear, round.absent, now) || has_noted;
+}
+
+void Recorder::follow_one(Orders& stored, const Round& round, std::uint64_t id,
+                          const StoredOrder& copy) {
+  const bool is_readable = copy.why_unreadable.empty();
+  std::optional<Job> known = find(id);
+  std::optional<Order> order = copy.order;
+  const std::string failure = failure_of([&] {
+    if (!is_readable) return;
+    order = reconcile(stored, round, copy, known);
+    if (!order) return;
+    const auto speak = [&](Order& one) {
+      return take_a_place(known ? &*known : nullptr, round, one);
+    };
+    if (Order tried = *order; speak(tried)) order = stored.amend(id, speak).value_or(*order);
+    stop_at_its_end(stored, *order);
+  });
+  const bool inherits = !known && order && may_have_a_spool(*order);
+  std::unique_lock lock(mutex_);
+  unreadable_.erase(id);
+  if (!is_readable) unreadable_[id] = copy.why_unreadable;
+  if (!known && !order) return;
+  Job& job = jobs_[id];
+  job.has_unread_spool |= inherits;
+  job.why_unfollowed = failure;
+  if (copy.order) job.last_in = round.store_name;
+  if (order) {
+    merge(job.order, *order);
+    job.order = *order;
+    note_whether_near(id, job, site_.date());
+  } else if (failure.empty() && is_readable) {
+    std::shared_ptr<TakeDriver> ended = std::move(job.take);
+    jobs_.erase(id);
+    near_.erase(id);
+    lock.unlock();  // since a take is slow to end
+    known.reset();
+    ended.reset();
+    erase_spools(site_.folder, [id](std::uint64_t each, Duration) { return each == id; });
+  }
 }
 
 // The servers' entries are long, so they are read seldom, unless an order names a stranger.
-Directory Recorder::read_servers_if_due(const std::vector<Order>& orders) {
+void Recorder::read_servers_if_due() {
   std::unique_lock lock(mutex_);
   const auto is_wanted = [&](std::uint32_t voter) {
     return steady_now() >= read_servers_at_ || !servers_.contains(ServerId{voter});
   };
-  const bool is_due = std::ranges::any_of(orders, [&](const Order& order) {
-    return !order.has_finished_ms() && std::ranges::any_of(order.voters(), is_wanted);
+  const bool is_due = std::ranges::any_of(near_, [&](std::uint64_t id) {
+    const Job& job = jobs_.at(id);
+    return (job.is_at_work() || names(job.order, site_.recorder)) &&
+           std::ranges::any_of(job.order.voters(), is_wanted);
   });
+  if (!is_due) return;
   lock.unlock();
-  if (!is_due) return {};
   read_servers_at_ = steady_now() + kBetweenTries;
-  return store::Catalog(site_.cluster.store).read_servers();
+  const Directory directory = store::Catalog(site_.cluster.store).read_servers();
+  lock.lock();
+  for (const auto& [server, address] : directory.servers) servers_[server] = address;
 }
 
 // After a restore, the catalog may list a recording whose order, or whose latest voters, only the
 // servers remember. And an order may know nothing of the film that it has become.
-void Recorder::recall_lost_orders(Orders& stored, const std::vector<Order>& known) {
-  if (!stored.were_restored()) {
+void Recorder::recall_lost_orders(Orders& stored, const Round& round) {
+  if (!round.were_restored) {
     recall_at_ = {};
     return;
   }
@@ -212,9 +304,9 @@ void Recorder::recall_lost_orders(Orders& stored, const std::vector<Order>& know
   const Directory directory = store::Catalog(site_.cluster.store).read();
   Duration rest = kBetweenRecalls;
   for (const auto& [id, title] : directory.titles()) {
-    const auto order = std::ranges::find(known, raw(title.film_key()), &Order::id);
-    if (order != known.end() && order->has_finished_ms()) continue;
-    if (order != known.end() && stored.is_purged(order->id())) close_unlisted(*order, site_);
+    const std::optional<Job> job = find(raw(title.film_key()));
+    if (job && job->order.has_finished_ms()) continue;
+    if (job && stored.is_purged(job->order.id())) close_unlisted(job->order, site_);
     if (!title.timeline.extent.live_since) continue;
     if (const std::optional<Order> noted = recall_order(title, directory, site_.cluster.keys)) {
       stored.add(*noted);
@@ -228,17 +320,21 @@ void Recorder::recall_lost_orders(Orders& stored, const std::vector<Order>& know
 
 // Gives the store whatever it has lost of one order. Returns all that is known of the order, or
 // nothing if it is at an end.
-std::optional<Order> Recorder::reconcile(Orders& stored, const std::string& store_name,
-                                         std::optional<Order> read,
+std::optional<Order> Recorder::reconcile(Orders& stored, const Round& round,
+                                         const StoredOrder& copy,
                                          const std::optional<Job>& job) const {
+  std::optional<Order> read = copy.order;
+  if (copy.is_misfiled) stored.amend(read.value().id(), [](Order&) {});
   if (!job) return read;
   Order own = job->order;
   if (job->take) merge(job->take->order(), own);
   if (!read) {
     // The store that had it has erased it on purpose. Any other has never heard of it.
     const bool is_under_way = own.has_format() && !own.has_finished_ms();
-    if (is_under_way ? stored.is_purged(own.id()) : job->last_in == store_name) return std::nullopt;
-    if (stored.were_restored()) stored.add(own);
+    if (is_under_way ? stored.is_purged(own.id()) : job->last_in == round.store_name) {
+      return std::nullopt;
+    }
+    if (round.were_restored) stored.add(own);
     return own;
   }
   // A purge erases the chunks, and servers that lack those take no more. It also ends a wait for
@@ -260,7 +356,7 @@ std::optional<Order> Recorder::reconcile(Orders& stored, const std::string& stor
 void Recorder::stop_at_its_end(Orders& stored, Order& order) const {
   if (order.stopped() || stage_of(order, site_.date()) != Stage::kFinishing) return;
   const std::optional<Job> job = find(order.id());
-  if (!job || job->listed != timeline_of(order).extent) return;
+  if (!job || !job->listed || job->listed->extent != timeline_of(order).extent) return;
   const auto stop = [&](Order& latest) {
     if (latest.until_ms() == order.until_ms()) latest.set_stopped(true);
   };
@@ -276,7 +372,8 @@ void Recorder::take_up() {
   std::deque<Vigil> vigils;
   const std::scoped_lock lock(mutex_);
   if (!has_read_orders_ && steady_now() < started_ + kTimeToRead) return;
-  for (auto& [id, job] : jobs_) {
+  for (const std::uint64_t id : near_) {
+    Job& job = jobs_.at(id);
     Vigil& vigil = vigils.emplace_back(std::move(*job.vigil));
     // An order that has ended can wait for the store, which may know more of it.
     if (!has_read_orders_ && !job.take && !needs_its_feed(job.order, *now)) continue;
@@ -311,18 +408,16 @@ void Recorder::keep_vigils() {
 }
 
 void Recorder::list(std::uint64_t id) {
+  if (const std::scoped_lock lock(mutex_); !jobs_.contains(id) || !jobs_.at(id).take) return;
   const std::optional<Job> job = find(id);
   if (!job || !job->take || job->take->figures().blocks == 0 || !job->order.has_format() ||
-      (job->listed == timeline_of(job->order).extent &&
-       job->listed_missing == job->order.missing_so_far())) {
+      job->listed == Listed::of(job->order)) {
     return;
   }
   const std::string failure = failure_of([&] { list_live_edition(job->order, site_); });
   change(id, [&](Job& own) {
     own.why_unlisted = failure;
-    if (!failure.empty()) return;
-    own.listed = timeline_of(job->order).extent;
-    own.listed_missing = job->order.missing_so_far();
+    if (failure.empty()) own.listed = Listed::of(job->order);
   });
 }
 
@@ -361,13 +456,19 @@ bool Recorder::is_spool_useless(std::uint64_t id, Duration idle) const {
   return (job && job->order.has_finished_ms()) || idle > kTimeToRestore;
 }
 
-void Recorder::for_each_job(const std::function<void(std::uint64_t)>& work) const {
-  std::unique_lock lock(mutex_);
-  std::vector<std::uint64_t> ids;
-  ids.reserve(jobs_.size());
-  for (const auto& [id, job] : jobs_) ids.push_back(id);
-  lock.unlock();
-  std::ranges::for_each(ids, work);
+std::set<std::uint64_t> Recorder::jobs_to_tend() const {
+  const Date now = site_.date();
+  const std::scoped_lock lock(mutex_);
+  std::set<std::uint64_t> ids;
+  for (const auto& [id, job] : jobs_) {
+    if (job.take || now >= next_expiry(job.order)) ids.insert(id);
+  }
+  return ids;
+}
+
+std::set<std::uint64_t> Recorder::near() const {
+  const std::scoped_lock lock(mutex_);
+  return near_;
 }
 
 std::optional<Recorder::Job> Recorder::find(std::uint64_t id) const {
@@ -387,7 +488,9 @@ Recorder::Status Recorder::status() const {
   const auto add = [&](const char* kind, std::string sentence) {
     status.troubles.push_back({kind, std::move(sentence)});
   };
-  if (!unreadable_.empty()) add("recording_failed", "cannot read an order: " + unreadable_);
+  if (!unreadable_.empty()) {
+    add("recording_failed", "cannot read an order: " + unreadable_.begin()->second);
+  }
   if (!why_unnoted_.empty()) {
     add("recording_at_risk", "it has its orders only in memory: " + why_unnoted_);
   }
@@ -397,22 +500,23 @@ Recorder::Status Recorder::status() const {
     }
     return status;
   }
-  for (const auto& [id, job] : jobs_) {
+  const Date now = site_.date();
+  for (const std::uint64_t id : near_) {
+    const Job& job = jobs_.at(id);
     const std::string& name = job.order.name();
     if (job.take) {
       status.takes[name] = job.take->figures();
       std::ranges::move(job.take->troubles(), std::back_inserter(status.troubles));
     }
     for (const Order::Feed& feed : job.order.feeds()) {
-      const bool would_be_missed =
-          !lacking_recorders(job.order, {feed.recorder()}, site_.date()).empty();
+      const bool would_be_missed = !lacking_recorders(job.order, {feed.recorder()}, now).empty();
       if (would_be_missed) status.counted_on.insert(feed.recorder());
     }
-    if (stage_of(job.order, site_.date()) == Stage::kMissed) {
+    if (stage_of(job.order, now) == Stage::kMissed) {
       add("feed_missing",
           fmt::format("the feed of \"{}\" never came; `kvod capture stop` clears this", name));
     }
-    for (const std::uint32_t recorder : lacking_recorders(job.order, absent_, site_.date())) {
+    for (const std::uint32_t recorder : lacking_recorders(job.order, absent_, now)) {
       const auto feed = std::ranges::find(job.order.feeds(), recorder, &Order::Feed::recorder);
       add("recording_at_risk",
           fmt::format(
@@ -424,7 +528,7 @@ Recorder::Status Recorder::status() const {
           recorder == site_.recorder && job.take &&
           lacks_its_spool(job.order, recorder, job.take->figures().account.spool);
       if ((!absent_.contains(recorder) && !is_unmounted) ||
-          stage_of(job.order, site_.date()) != Stage::kFinishing) {
+          stage_of(job.order, now) != Stage::kFinishing) {
         continue;
       }
       add("recording_unfinished",
@@ -433,7 +537,14 @@ Recorder::Status Recorder::status() const {
               "that back, or see `kvod capture disks-gone`",
               name, missing_of(job.order).value_or(0), recorder));
     }
-    if (job.last_in != store_name_) {
+  }
+  // One sentence stands for all of a channel's programmes.
+  std::set<std::string_view> lost_channels;
+  for (const auto& [id, job] : jobs_) {
+    const std::string& name = job.order.name();
+    if (job.last_in != store_name_ && has_read_orders_ &&
+        (!job.order.has_programme() ||
+         lost_channels.insert(job.order.programme().channel()).second)) {
       add("catalog_lost", fmt::format("remembers an order for \"{}\" that the store has lost, and "
                                       "puts it back after `kvod restore`",
                                       name));

@@ -66,6 +66,8 @@ void AssetFolder::scan() {
     if (!holds(title)) take_up(title);
   }
   const std::string trouble = lack_of_room(std::max(bytes_refused_.load(), kFullBelowBytes));
+  std::error_code unknown;
+  const std::uint64_t free_bytes = fs::space(folder_, unknown).available;
   // A disk may have come or gone since the listing began.
   const bool one_disk = label && label->owner == owner_ && label == read_label(folder_);
   const std::scoped_lock renaming(renaming_);
@@ -73,6 +75,7 @@ void AssetFolder::scan() {
                 [&](TitleId title) { return !present.contains(title) || set_aside(title); });
   const std::scoped_lock lock(mutex_);
   trouble_ = trouble;
+  free_bytes_ = unknown ? 0 : free_bytes;
   census_ = {one_disk ? label->number : 0, std::move(present)};
 }
 
@@ -104,7 +107,7 @@ std::set<TitleId> AssetFolder::list() const {
 
 AssetFolder::Condition AssetFolder::condition() const {
   const std::scoped_lock lock(mutex_);
-  return {whole_.size(), withdrawn_, trouble_};
+  return {whole_.size(), withdrawn_, trouble_, free_bytes_};
 }
 
 double AssetFolder::peak_kbps(TitleId title) const {

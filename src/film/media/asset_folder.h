@@ -19,7 +19,8 @@ class AssetFolder {
   struct Condition {
     std::size_t films = 0;
     std::uint64_t withdrawn = 0;
-    std::string trouble;  // why the disk cannot take a film, if it cannot
+    std::string trouble;           // why the disk cannot take a film, if it cannot
+    std::uint64_t free_bytes = 0;  // at the last scan
   };
 
   // What lay on one disk at one time.
@@ -101,6 +102,7 @@ class AssetFolder {
   mutable std::mutex mutex_;       // guards the next three
   std::map<TitleId, Whole> whole_;
   std::string trouble_;
+  std::uint64_t free_bytes_ = 0;
   Census census_;
   std::atomic<std::uint64_t> bytes_refused_ = 0;  // since the last film was installed
   std::atomic<std::uint64_t> withdrawn_ = 0;

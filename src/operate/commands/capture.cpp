@@ -10,6 +10,7 @@
 #include "operate/commands/destination.h"
 #include "operate/commands/key_options.h"
 #include "operate/commands/print_json.h"
+#include "operate/office/channels.h"
 
 namespace kvod::commands {
 namespace {
@@ -41,7 +42,14 @@ nlohmann::ordered_json describe_order(const capture::Order& order, Date now) {
                               {"feeds", feeds},
                               {"voters", std::vector(order.voters().begin(), order.voters().end())},
                               {"lost_blocks", order.lost_blocks()},
-                              {"missing_s", nullptr}};
+                              {"missing_s", nullptr},
+                              {"film_id", order.film_id()},
+                              {"channel", nullptr},
+                              {"aired_at", nullptr}};
+  if (order.has_programme()) {
+    json["channel"] = order.programme().channel();
+    json["aired_at"] = in_utc(order.programme().starts_ms());
+  }
   if (const std::optional<Seconds> missing = missing_of(order)) json["missing_s"] = *missing;
   if (order.has_keep_days()) json["keep_days"] = order.keep_days();
   if (order.has_format()) json["pictures"] = order.format().keeps_pictures() ? "kept" : "encoded";
@@ -72,11 +80,7 @@ capture::Order place_order(CaptureOptions& options, const cluster::Cluster& clus
   options.wish.until = date_of(options.until);
   options.wish.stream_kbps = cluster.budgets.bitrate_kbps;
   if (options.protect) options.wish.protection = options.keys.fulfil();
-  capture::Recorders recorders;
-  for (const cluster::Node& node : cluster.all(cluster::Role::kRecorder)) {
-    recorders[node.name.id] = {node.address.ip, node.site};
-  }
-  return desk.order(options.wish, recorders);
+  return desk.order(options.wish, office::recorders_of(cluster));
 }
 
 }  // namespace

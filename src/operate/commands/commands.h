@@ -12,6 +12,8 @@ void add_nodes(CLI::App& app);
 void add_operating(CLI::App& app);
 void add_ingest(CLI::App& app);
 void add_capture(CLI::App& app);
+void add_channel(CLI::App& app);
+void add_guide(CLI::App& app);
 void add_export(CLI::App& app);
 void add_titles(CLI::App& app);
 void add_flash(CLI::App& app);

@@ -23,6 +23,8 @@ int run(int argc, char** argv) {
   kvod::commands::add_operating(app);
   kvod::commands::add_ingest(app);
   kvod::commands::add_capture(app);
+  kvod::commands::add_channel(app);
+  kvod::commands::add_guide(app);
   kvod::commands::add_export(app);
   kvod::commands::add_titles(app);
   kvod::commands::add_flash(app);

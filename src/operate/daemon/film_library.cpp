@@ -64,8 +64,10 @@ void FilmLibrary::directory_changed(const std::vector<TitleId>& titles) {
 Json FilmLibrary::status() const {
   const media::AssetFolder::Condition disk = assets_.condition();
   const replication::Counters copies = replicator_.counters();
-  return {{"held", disk.films},   {"withdrawn", disk.withdrawn}, {"missing", copies.missing},
-          {"lost", lost_.size()}, {"refilled", copies.refilled}, {"dropped", copies.dropped}};
+  return {{"held", disk.films},           {"withdrawn", disk.withdrawn},
+          {"missing", copies.missing},    {"lost", lost_.size()},
+          {"refilled", copies.refilled},  {"dropped", copies.dropped},
+          {"free_bytes", disk.free_bytes}};
 }
 
 void FilmLibrary::review(Time now) {

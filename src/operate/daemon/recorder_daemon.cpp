@@ -3,6 +3,7 @@
 
 #include "base/io/loop.h"
 #include "film/capture/recorder.h"
+#include "film/guide/channels.h"
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/admin_server.h"
 #include "operate/daemon/daemon.h"
@@ -35,6 +36,24 @@ void exit_unless_stopped_soon(const std::stop_token& has_stopped) {
   if (store::rest(has_stopped, kTimeToStop)) std::_Exit(0);
 }
 
+// Other troubles name a store that does not answer, and `kvod status` a guide that runs out.
+void order_past_the_guides(const std::stop_token& stop, const store::StoreConfig& config,
+                           const store::AgreedClock& clock) {
+  const auto date = [&clock] {
+    const std::optional<Date> now = clock.date(io::Loop::now());
+    if (!now) throw Error("the members have not told the date");
+    return *now;
+  };
+  guide::Channels channels(config, date, stop);
+  while (store::rest(stop, std::chrono::seconds(2))) {
+    try {
+      channels.order_past_the_guides();
+    } catch (const Error& error) {
+      spdlog::debug("orders nothing past the guides: {}", error.what());
+    }
+  }
+}
+
 }  // namespace
 
 void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
@@ -54,6 +73,8 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
        .is_still_needed =
            std::bind_front(&upkeep::NeedOfTitles::is_still_needed, upkeep::NeedOfTitles(cluster)),
        .agreed_date = [&clock] { return clock.date(io::Loop::now()); }});
+
+  const std::jthread past_the_guides(order_past_the_guides, std::cref(store), std::cref(clock));
 
   const auto troubles = [&] {
     return joined({recorder.status().troubles, reachability.troubles()});

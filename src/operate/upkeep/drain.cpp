@@ -205,8 +205,9 @@ void require_other_voters(const cluster::Cluster& cluster, const Node& server) {
   constexpr Seconds kCatchUpIn = 5;
   const store::StoreConfig store = cluster::store_config(cluster);
   const auto refuse = [](const std::string& why) { throw Error("{}; --force goes ahead", why); };
-  for (const capture::Order& order : capture::Orders(store).read(refuse)) {
-    if (order.has_finished_ms() || std::ranges::count(order.voters(), server.name.id) == 0) {
+  for (const capture::Order& order :
+       capture::Orders(store).read(capture::Orders::Which::kUnfinished, refuse)) {
+    if (std::ranges::count(order.voters(), server.name.id) == 0) {
       continue;
     }
     capture::ServerAddresses others = store::Catalog(store).read_servers().servers;
@@ -233,8 +234,9 @@ void require_other_voters(const cluster::Cluster& cluster, const Node& server) {
 // A voter is replaced only once it has gone, and until then the recording has none to spare.
 void require_no_vote(const cluster::Cluster& cluster, ServerId server) {
   const auto refuse = [](const std::string& why) { throw Error("{}; --force goes ahead", why); };
-  for (const capture::Order& order : capture::Orders(cluster::store_config(cluster)).read(refuse)) {
-    if (order.has_finished_ms() || std::ranges::count(order.voters(), raw(server)) == 0) continue;
+  for (const capture::Order& order : capture::Orders(cluster::store_config(cluster))
+                                         .read(capture::Orders::Which::kUnfinished, refuse)) {
+    if (std::ranges::count(order.voters(), raw(server)) == 0) continue;
     throw Error("'{}' is being recorded on this server; --force goes ahead", order.name());
   }
 }

@@ -9,6 +9,7 @@
 #include "base/core/failure_domains.h"
 #include "film/capture/orders.h"
 #include "operate/cluster/credentials.h"
+#include "operate/upkeep/stranded_streams.h"
 #include "service/store/catalog/catalog.h"
 
 namespace kvod::upkeep {
@@ -33,7 +34,7 @@ class Loss {
 
   std::vector<std::string> harms(const Holdings& holdings) && {
     check_store();
-    check_servers();
+    check_servers(holdings.directory);
     check_hubs();
     check_spares();
     if (!holdings.trouble.empty()) harms_.push_back(holdings.trouble);
@@ -98,15 +99,18 @@ class Loss {
                     has_one_group ? "" : fmt::format(" in group {}", fmt::join(halted, ", "))));
   }
 
-  void check_servers() {
+  void check_servers(const Directory& directory) {
     if (hubs_struck(Role::kServer).empty()) return;
     std::set<std::string> sites;
+    std::map<ServerId, double> lost;
+    std::map<ServerId, double> rooms;
     double streams = 0;
     double room = 0;
     for (const Node& server : cluster_.all(Role::kServer)) {
       if (!server.site.empty()) sites.insert(server.site);
-      if (is_lost(server)) streams += figure(server, "/load/lasting");
-      if (is_left(server)) room += std::max(0.0, figure(server, "/load/for_guests"));
+      const ServerId id{server.name.id};
+      if (is_lost(server)) streams += lost[id] = figure(server, "/load/lasting");
+      if (is_left(server)) room += rooms[id] = std::max(0.0, figure(server, "/load/for_guests"));
     }
     if (sites.size() < FailureDomains::kFewestSites) {
       harms_.push_back(fmt::format(
@@ -118,6 +122,9 @@ class Loss {
     } else if (streams > room) {
       harms_.push_back(fmt::format(
           "its servers carry {:.0f} streams, and the others have room for {:.0f}", streams, room));
+    } else if (const double stranded = stranded_streams(directory, lost, rooms); stranded >= 1) {
+      harms_.push_back(fmt::format(
+          "the servers that have its films lack room for {:.0f} of its streams", stranded));
     }
   }
 
@@ -202,8 +209,9 @@ Holdings read_holdings(const cluster::Cluster& cluster) try {
   const store::StoreConfig store = cluster::store_config(cluster);
   Holdings holdings{.directory = store::Catalog(store).read()};
   const auto give_up = [](const std::string& why) { throw Error("{}", why); };
-  for (const capture::Order& order : capture::Orders(store).read(give_up)) {
-    if (order.has_finished_ms() || order.stopped() || capture::is_called_off(order)) continue;
+  for (const capture::Order& order :
+       capture::Orders(store).read(capture::Orders::Which::kUnfinished, give_up)) {
+    if (order.stopped() || capture::is_called_off(order)) continue;
     Holdings::Recording& recording = holdings.recordings.emplace_back(order.name());
     for (const auto& feed : order.feeds()) recording.recorders.push_back(feed.recorder());
     recording.voters.assign(order.voters().begin(), order.voters().end());

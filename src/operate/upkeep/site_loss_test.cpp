@@ -1,7 +1,6 @@
 #include "operate/upkeep/site_loss.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/core/inventory.h"
 
@@ -103,6 +102,9 @@ TEST_F(SiteLoss, NeedsACopyOfEveryFilmElsewhere) {
   holdings.directory.inventories = {{ServerId{2}, stock}, {ServerId{5}, stock}};
   EXPECT_THAT(whys(), ElementsAre("", "", HasSubstr("no server elsewhere has \"Night Train\"")));
   holdings.directory.inventories[ServerId{0}] = stock;
+  for (const char* holder : {"server:0", "server:2", "server:5"}) {
+    statuses[holder]["load"]["for_guests"] = 120;
+  }
   EXPECT_THAT(whys(), ElementsAre("", "", ""));
 }
 
@@ -113,13 +115,31 @@ TEST_F(SiteLoss, NeedsACopyOfARetiredFilmToo) {
   EXPECT_THAT(whys(), ElementsAre("", "", HasSubstr("no server elsewhere has")));
 }
 
-TEST_F(SiteLoss, ExpectedToFailNeedsRoomOnTheServersThatHaveItsFilms) {
+TEST_F(SiteLoss, NeedsRoomOnTheServersThatHaveItsFilms) {
   holdings.directory.put({.id = TitleId{7}, .name = "Night Train"});
   const auto stock = std::make_shared<const Inventory>(Inventory{.films = {TitleId{7}}});
   holdings.directory.inventories = {{ServerId{0}, stock}, {ServerId{1}, stock}};
   statuses["server:1"]["load"]["for_guests"] = 0;
   statuses["server:4"]["load"]["for_guests"] = 100;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(whys()[0], ""), "whys");
+  EXPECT_EQ(whys()[0], "the servers that have its films lack room for 60 of its streams");
+  holdings.directory.inventories[ServerId{4}] = stock;
+  EXPECT_EQ(whys()[0], "");
+}
+
+// Each film fits alone, and only one way of dealing them fits both.
+TEST_F(SiteLoss, CountsAHoldersRoomOnceForAllItsFilms) {
+  const auto stock = [](absl::flat_hash_set<TitleId> films, Inventory::Numbers load = {}) {
+    return std::make_shared<const Inventory>(Inventory{std::move(films), std::move(load)});
+  };
+  const TitleId one{7};
+  const TitleId other{8};
+  holdings.directory.inventories = {{ServerId{0}, stock({one, other}, {{one, 200}, {other, 100}})},
+                                    {ServerId{1}, stock({one, other})},
+                                    {ServerId{2}, stock({one})}};
+  EXPECT_EQ(whys()[0], "");
+  statuses["server:2"]["load"]["for_guests"] = 20;
+  statuses["server:4"]["load"]["for_guests"] = 100;
+  EXPECT_THAT(whys()[0], HasSubstr("lack room for 9 of"));
 }
 
 TEST_F(SiteLoss, NeedsMostVotersAndOneRecorderOfEachRecordingElsewhere) {

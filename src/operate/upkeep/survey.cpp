@@ -8,10 +8,13 @@
 
 #include "base/core/error.h"
 #include "base/core/timecode.h"
+#include "film/guide/channels.h"
+#include "film/guide/outlook.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/quality.h"
 #include "operate/upkeep/site_loss.h"
 #include "service/store/catalog/catalog.h"
+#include "service/store/etcd/agreed_clock.h"
 #include "service/store/etcd/announced_groups.h"
 #include "service/store/etcd/health.h"
 #include "service/store/etcd/router.h"
@@ -191,6 +194,14 @@ std::string shares_text(const Json& groups) {
                      is_even ? "" : ": `kvod store rebalance` evens that out");
 }
 
+std::vector<std::string> warnings_about_channels(const store::StoreConfig& config,
+                                                 const Json& nodes) {
+  double free_bytes = 0;
+  for (const Json& node : nodes) free_bytes += node.value("/films/free_bytes"_json_pointer, 0.0);
+  return guide::warnings_about(guide::Channels(config, store::date_now).list(), free_bytes,
+                               store::date_now());
+}
+
 // Recorders take some seconds to miss one that has stopped, and it is not asked if it has left the
 // cluster file.
 void require_listed_recorders(const cluster::Cluster& cluster, const Json& nodes) {
@@ -322,6 +333,9 @@ Json survey_with_titles(const cluster::Cluster& cluster) {
       store::require_whole_groups(config, first);
       found["store_groups"] = shares_of_groups(config);
     }
+    for (const std::string& warning : warnings_about_channels(config, found["nodes"])) {
+      found["warnings"].push_back(warning);
+    }
     const Directory directory = store::Catalog(config).read();
     for (const Title& title : directory.on_offer()) {
       // A recording is listed before its servers report it.
@@ -350,6 +364,9 @@ std::string survey_text(const Json& survey) {
   }
   if (survey.contains("trouble")) text += survey["trouble"].get<std::string>() + '\n';
   if (survey.contains("store_groups")) text += shares_text(survey["store_groups"]);
+  for (const Json& warning : survey.value("warnings", Json::array())) {
+    text += warning.get<std::string>() + '\n';
+  }
   text += sites_text(survey.value("sites", Json::array()));
   text += quality_text(survey);
   return text + fmt::format("{} viewers on {:.1f} server streams and {:.1f} plant streams\n",

@@ -246,6 +246,14 @@ Title title_of(const Order& order) {
   }
   title.captions = {format.cea608(), format.cea708()};
   title.missing_frames = static_cast<FrameIndex>(order.missing_so_far());
+  if (!order.has_programme()) return title;
+  const Listing& programme = order.programme();
+  const bool is_an_episode = programme.episode() > 0 || !programme.subtitle().empty();
+  title.about = {is_an_episode ? programme.title() : "", programme.season(), programme.episode(),
+                 programme.rating(), programme.summary()};
+  title.airing = {programme.channel(), date_of_ms(programme.starts_ms()),
+                  date_of_ms(programme.ends_ms()), title.timeline.extent.live_since,
+                  programme.revision()};
   return title;
 }
 

@@ -5,13 +5,13 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
-#include <unicode/unistr.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <pugixml.hpp>
 
 #include "base/core/error.h"
+#include "film/ingest/delivery/xml.h"
 #include "film/media/file.h"
 
 namespace kvod::ingest {
@@ -203,18 +203,6 @@ bool is_sign_of_a_package(pugi::xml_node node) {
          std::any_of(node.attributes_begin(), node.attributes_end(), names_a_window);
 }
 
-// As in browsers, Latin-1 is taken for Windows-1252, which has quotes and dashes where Latin-1 has
-// control characters.
-pugi::xml_parse_result load(pugi::xml_document& document, const Bytes& text) {
-  const pugi::xml_parse_result parsed = document.load_buffer(text.data(), text.size());
-  if (!parsed || parsed.encoding != pugi::encoding_latin1) return parsed;
-  std::string utf8;
-  icu::UnicodeString(reinterpret_cast<const char*>(text.data()),
-                     static_cast<std::int32_t>(text.size()), "windows-1252")
-      .toUTF8String(utf8);
-  return document.load_buffer(utf8.data(), utf8.size(), pugi::parse_default, pugi::encoding_utf8);
-}
-
 }  // namespace
 
 std::optional<Package> read_adi(const fs::path& file, const Listing& beside) {
@@ -222,7 +210,8 @@ std::optional<Package> read_adi(const fs::path& file, const Listing& beside) {
   const media::File input(file, media::File::Mode::kRead);
   const Bytes text = input.read(0, std::min<std::uint64_t>(input.size(), kMostBytes));
   pugi::xml_document document;
-  const pugi::xml_parse_result parsed = load(document, text);
+  const pugi::xml_parse_result parsed =
+      load_xml(document, {reinterpret_cast<const char*>(text.data()), text.size()});
   const std::string unsound =
       fmt::format("it is not sound XML: {} at byte {}", parsed.description(), parsed.offset);
   // What was read before an error stays in the document, so one that is cut short is still known.

@@ -21,21 +21,6 @@ constexpr Duration kTimeToLearnDate = std::chrono::seconds(3);
 constexpr std::size_t kMostLabels = 32;
 constexpr std::size_t kMostSummaryBytes = 4096;  // ADI's medium one has 1,024 characters
 
-void check_text(std::string_view what, const std::string& text,
-                std::size_t most = Catalog::kMaxNameBytes) {
-  if (text.empty() || text.size() > most) {
-    throw Error("{} must have 1 to {} bytes, not {}", what, most, text.size());
-  }
-  if (std::ranges::any_of(text, [](unsigned char c) { return c < ' ' || c == 0x7F; })) {
-    throw Error("{} may not hold control characters", what);
-  }
-  try {
-    std::ignore = Json(text).dump();
-  } catch (const Json::type_error&) {
-    throw Error("{} must be UTF-8", what);
-  }
-}
-
 Json put_poster(TitleId id, std::string_view jpeg) {
   const std::string key = keys::poster(id);
   return jpeg.empty() ? erase(one_key(key)) : put(key, encode_attachment(jpeg));
@@ -139,6 +124,20 @@ Catalog::Catalog(const StoreConfig& config, Duration patience)
     : config_(config), client_(std::make_unique<Client>(config, patience)) {}
 
 Catalog::~Catalog() = default;
+
+void Catalog::check_text(std::string_view what, const std::string& text, std::size_t most) {
+  if (text.empty() || text.size() > most) {
+    throw Error("{} must have 1 to {} bytes, not {}", what, most, text.size());
+  }
+  if (std::ranges::any_of(text, [](unsigned char c) { return c < ' ' || c == 0x7F; })) {
+    throw Error("{} may not hold control characters", what);
+  }
+  try {
+    std::ignore = Json(text).dump();
+  } catch (const Json::type_error&) {
+    throw Error("{} must be UTF-8", what);
+  }
+}
 
 void Catalog::check_name(const std::string& name) { check_text("a title's name", name); }
 

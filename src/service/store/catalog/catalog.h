@@ -32,6 +32,9 @@ class Catalog {
   static constexpr std::size_t kMaxNameBytes = 200;
   // A film whose stored value would be larger takes no new edition.
   static constexpr std::size_t kMostHistoryBytes = 1 << 20;
+  // Throws Error unless it is one line of UTF-8, and neither empty nor too long.
+  static void check_text(std::string_view what, const std::string& text,
+                         std::size_t most = kMaxNameBytes);
   static void check_name(const std::string& name);  // throws Error unless a film may have it
   static void check_id(const std::string& id);      // likewise, as is the next
   static void check_about(const About& about);

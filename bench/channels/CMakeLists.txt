@@ -1,0 +1,2 @@
+add_executable(past_programmes main.cpp)
+target_link_libraries(past_programmes kvod_guide kvod_cluster)

@@ -1,0 +1,1 @@
+kvod_library(guide USES kvod_capture absl::strings absl::time PkgConfig::pugixml ZLIB::ZLIB)
