@@ -28,6 +28,8 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A recorder without threads](a-recorder-without-threads.md)
 - [What a recorder cannot know](what-a-recorder-cannot-know.md)
 - [An order never goes back](an-order-never-goes-back.md)
+- [The cost of an order](the-cost-of-an-order.md)
+- [Channels as orders](channels-as-orders.md)
 - [A vote needs a seat](a-vote-needs-a-seat.md)
 - [An end is believed only as a recorded fact](an-end-is-a-recorded-fact.md)
 - [A slow feed is stretched](a-slow-feed-is-stretched.md)
