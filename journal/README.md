@@ -205,6 +205,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 ## The operator's tools
 
 - [An API for the back office](an-api-for-the-back-office.md)
+- [A cursor over records](a-cursor-over-records.md)
 - [One listener, and a gateway's health](one-listener.md)
 - [A moving box is one viewer](a-moving-box-is-one-viewer.md)
 - [A check goes the way of the thing that it checks](checks-that-go-the-real-way.md)

@@ -4,8 +4,6 @@
 
 A model tried kvod as an operator would. Billing, the guide app and the catalog team all needed a shell and the cluster's key, which was its first reason not to launch.
 
-**The API is not a feature yet.** It lacks its cursor over records, refunds, the closing of a session, and its entry in the cluster file. So no command starts it. `tests/api/main.cpp` does, for the tests.
-
 ## Decisions
 
 | Question | Options | Chosen |
@@ -16,8 +14,8 @@ A model tried kvod as an operator would. Billing, the guide app and the catalog 
 | OpenAPI's version | 3.1; 3.0 | 3.0. I wrote 3.1 first, but Debian 12's only validator would fetch that version's schema from the network |
 | Checking a key | Ask the store for each request; or follow the list | Follow it, four times a second. A stranger then costs the store nothing, and holds no thread. A list that is 2 s old admits nobody, which is what bounds a revocation at a node that is cut off |
 | Keys in backups | Yes; no | No. A restore would bring a revoked key back, and a node that keeps no state could not know |
-| A place that a guide sets | Overwrite the screens' places; or save as a screen of its own | Screen 255, through the nodes' own writer. So it is ordered among the boxes' saves by the rules that exist. Saved as the box's screen, it would have ended that screen's grant in another film |
-| "Remove from continue watching" | Erase the place; mark it finished; save frame 0 | Frame 0. An erased place comes back with any late save, and a finished one would move "next up" on |
+| A place that a guide sets | Overwrite the screens' places; or save as a screen of its own | Screen 255, by the nodes' own request. So it is ordered among the boxes' saves by the rules that exist. Saved as the box's screen, it would have ended that screen's grant in another film |
+| "Remove from continue watching" | Erase the place; mark it finished; save frame 0 | Frame 0, marked as a removal. An erased place comes back with any late save, and a finished one would move "next up" on |
 | A token whose list of rights is empty | All titles, as for the command; or a refusal | A refusal. A billing system that found no rentals would otherwise open the whole catalog |
 
 ## An ingest reads only its inbox
@@ -40,21 +38,23 @@ Another model tried it on real processes. Two nodes in turn, places and bookmark
 |---|---|---|
 | `"allow": null` gave a token for all titles | I took null for absent, and Go and Java send it for an empty list | Null is refused everywhere |
 | A bookmark went into a group that had lost its disks, which then could not be restored | I left out the nodes' anchor, since an empty store has no keys. But the keys are in another group | Cured with the groups |
-| A box that was switched off at the wall passes over a guide's place for 12 hours | It counts as rebooting, and goes on from its own | Open |
-| A film that was removed from the list is back at 12 s after `--places shift:12` | Frame 0 is shifted like any place | Open. A removal needs a mark of its own, which could also outrank the reboot |
+| A box that was switched off at the wall passes over a guide's place for 12 hours | It counts as rebooting, and goes on from its own | A place has an origin. One that was chosen or removed in a guide, after the box's own, ends the reboot rule. Another screen's play still does not |
+| A film that was removed from the list is back at 12 s after `--places shift:12` | Frame 0 is shifted like any place | By the same origin, a removal is the start of every edition |
 
-## The cursor, on paper
+[The cursor over records](a-cursor-over-records.md) has its own file.
 
-It must give every version of a finished record once, however late, through packing, moves of slices and failovers. None of these was built.
+## Refunds and closing a session
 
-| Option | Fault |
-|---|---|
-| etcd's revisions | Packing and moves rewrite records, and each group counts its own. etcd 3.4 also filters by revision only after reading a whole range |
-| A date in each record | A write may commit any time after it was dated, and a reader would scan every hour that might have changed |
-| A copy of each version in a log | It doubles the largest part of the store, and `forget` must rewrite the log |
-| A mark beside each record that a node creates or corrects, which the guards turn into numbered references in a log for each slice | The best so far. A `lost` record is made by silence and not by a write, so the marks of open sessions must be looked at again. Earlier versions stay in the record. A restore begins a new log, and old cursors get 410 |
+| Question | Options | Chosen |
+|---|---|---|
+| Where a refund lies | A key of its own; or among the subscriber's orders | The orders. It then reaches nodes, backups, a new store and another group as a block does, with no new code in any of them |
+| Its date | The block's; or one for each film | One for each. Otherwise a refund in a restored store would outrank a block that only the nodes remember |
+| Which tokens it closes | Those issued before it; or all | All, until it is undone. A token does not say when it was issued, and a household's usual token may open the film by a label |
+| After `forget` | Erased; or kept | Kept, like a block, since the tokens outlive `forget` too |
+| Closing a session | Mark its seat as displaced; or a state of its own | Its own. The viewer would have been told of another screen, which is untrue. The box gets `NOT_ALLOWED`, which 3.0.0 knows |
 
-## Refunds and closing a session, on paper
+## The web page
 
-A refund fits `Orders` as a dated decision for each film's id, which `check_rights` reads. It then reaches nodes, backups and a new store as a block does. It must not share the block's date, or a refund in a restored store would outrank a block that only the nodes remember.
-Closing a session can mark its seat as displaced, which nodes already obey. The viewer would then be told of another screen, which is untrue, so it needs a state of its own.
+The gateway is a box to the access nodes, and a box cannot save for a film that it is not playing. A new message would have grown the boxes' wire for one button.
+So the gateway calls the same functions as the API, on one thread of its own. It gives a request up after 2 s in the queue, so no picture waits for the store.
+For that, a guide's save no longer needs a whole session store with its threads, only one request through a `BatchWriter`.

@@ -1,18 +1,15 @@
-"""A node of the API, and a client that holds each of its answers to the OpenAPI document."""
+"""A client of the API, which holds each of its answers to the OpenAPI document."""
 
 import http.client
 import json
-import subprocess
 import urllib.parse
-from pathlib import Path
 
 import jsonschema
 
-from harness import KVOD, ROOT, kvod, wait_until
+from harness import ROOT, wait_until
 
-PROGRAM = str(Path(KVOD).with_name("api_node"))
 OPENAPI = ROOT / "src" / "operate" / "api" / "openapi.json"
-SCOPES = "catalog", "ingest", "subscribers", "tokens", "status"
+SCOPES = "catalog", "ingest", "subscribers", "tokens", "records", "status"
 
 
 def spell_nulls(part):
@@ -32,32 +29,23 @@ def check_answer(method, route, status, kind, body):
 
 
 def add_key(cluster, name, *scopes):
-    return kvod("add", name, *scopes, program=PROGRAM, env=cluster.environment).stdout.strip()
-
-
-def revoke_key(cluster, name):
-    kvod("revoke", name, program=PROGRAM, env=cluster.environment)
+    return cluster.kvod("api-key", "add", name, "--allow", *scopes).stdout.strip()
 
 
 class ApiNode:
-    def __init__(self, cluster, port, key, *flags, tls=None):
-        self.host = cluster.nodes["gateway:0"]["address"].split(":")[0]
-        self.port = port
+    def __init__(self, cluster, node, key, tls=None):
+        self.host, self.port = cluster.nodes[node]["address"].split(":")
         self.key = key
         self.tls = tls
-        self.log = cluster.folder / f"api-{port}.log"
-        with self.log.open("w") as log:
-            self.process = subprocess.Popen([PROGRAM, "serve", f"{self.host}:{port}", *flags],
-                                            env=cluster.environment, stdout=log, stderr=log)
-        cluster.children.append(self.process)
-        wait_until(self.is_ready)
 
-    def is_ready(self):
-        try:
-            return self.send("GET", "/v1/subscribers/{subscriber}/next-up", 1)[0] == 200
-        except ConnectionRefusedError:
-            assert self.process.poll() is None, self.log.read_text()
-            return False
+    def wait_until_ready(self):
+        def is_ready():
+            try:
+                return self.send("GET", "/v1/subscribers/{subscriber}/next-up", 1)[0] == 200
+            except OSError:
+                return False
+        wait_until(is_ready)
+        return self
 
     def connect(self):
         if self.tls:

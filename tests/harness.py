@@ -82,9 +82,10 @@ class Cluster:
         self.file = folder / "cluster.toml"
         self.environment = {**os.environ, "KVOD_CLUSTER": str(self.file)}
         self.flags = [str(flag) for flag in flags]
-        # Only the tests of recordings need recorders, and earlier releases have none.
-        if program == KVOD and "--recorders" not in flags and not self.file.exists():
-            self.flags += ["--recorders", "0"]
+        # Only their own tests need these, and earlier releases have none.
+        for role in "--recorders", "--api-nodes":
+            if program == KVOD and role not in flags and not self.file.exists():
+                self.flags += [role, "0"]
         self.children: list[subprocess.Popen[Any]] = []
         self.start()
 

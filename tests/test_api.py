@@ -1,16 +1,19 @@
 """A back office works through the API alone."""
 
+import json
 import os
 import shutil
+import signal
 import ssl
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from api_client import OPENAPI, SCOPES, ApiNode, add_key, revoke_key
+from api_client import OPENAPI, SCOPES, ApiNode, add_key
+from browsers import Page, chromium
 from film_checks import make_small_film
-from harness import wait_until
+from harness import Cluster, wait_until
 from players import frozen, unfinished
 from viewing import Watcher
 
@@ -18,17 +21,34 @@ TITLE = "/v1/titles/{film}"
 SUBSCRIBER = "/v1/subscribers/{subscriber}"
 PLACE = SUBSCRIBER + "/places/{film}"
 BOOKMARK = PLACE + "/bookmarks/{frame}"
+REVOKED = SUBSCRIBER + "/revoked/{film}"
 PILOT, SECOND = "house/Café 1", "house/2"
+PACKAGE = """<ADI><Metadata><AMS Asset_Class="package"/></Metadata><Asset><Metadata>
+<AMS Asset_Class="title" Provider_ID="studio.example" Asset_ID="ABCD0001"/>
+<App_Data Name="Title" Value="Night Train"/></Metadata><Asset><Metadata>
+<AMS Asset_Class="movie"/></Metadata><Content Value="movie.mp4"/></Asset></Asset></ADI>"""
 
 
 @pytest.fixture(scope="module")
-def inbox(tmp_path_factory):
-    return tmp_path_factory.mktemp("inbox")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), "--api-nodes", 2) as running:
+        yield running
+
+
+@pytest.fixture(scope="module")
+def inbox(cluster):
+    return cluster.folder / "inbox"
+
+
+@pytest.fixture(scope="module")
+def page(cluster):
+    with chromium() as driver:
+        yield Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", cluster.folder)
 
 
 @pytest.fixture(scope="module")
 def api(cluster, inbox):
-    node = ApiNode(cluster, 7600, add_key(cluster, "office", *SCOPES), "--inbox", inbox)
+    node = ApiNode(cluster, "api:0", add_key(cluster, "office", *SCOPES)).wait_until_ready()
     (inbox / "rails").mkdir()
     for number, film in enumerate((PILOT, SECOND), 1):
         make_small_film(inbox / "rails" / f"{number}.mp4", 60).with_suffix(".toml").write_text(
@@ -51,19 +71,46 @@ def test_a_stock_validator_accepts_the_document():
     assert subprocess.check_output(["perl", "-MJSON::Validator", "-le", script, OPENAPI]) == b""
 
 
-def test_a_film_is_sold_and_watched_and_its_viewer_forgotten(cluster, api):
-    subscriber = 2 ** 63 + 1
-    watcher = watch(cluster, sell(api, subscriber, film=[PILOT]))
+def await_records(api, subscriber, count):
+    def theirs():
+        items = api.ask("GET", "/v1/records", query="?limit=1000")["items"]
+        last = {item["id"]: item for item in items if item["subscriber"] == str(subscriber)}
+        return len(last) == count and [sorted(last.values(), key=lambda item: item["began"])]
+    return wait_until(theirs)[0]
+
+
+def test_a_package_is_sold_watched_billed_and_refunded_and_its_viewer_forgotten(
+        cluster, api, inbox, page):
+    subscriber, film = 2 ** 63 + 1, "studio.example/ABCD0001"
+    (inbox / "package").mkdir()
+    make_small_film(inbox / "package" / "movie.mp4", 100)
+    (inbox / "package" / "ADI.XML").write_text(PACKAGE)
+    assert api.ingest("package")["state"] == "done"
+    token = sell(api, subscriber, film=[film])
+    watcher = watch(cluster, token, "Night Train")
     watcher.await_notice("saved")
-    wait_until(lambda: api.ask("GET", SUBSCRIBER + "/sessions", subscriber)["items"])
     watcher.press("pause", "paused")
     watcher.quit()
     saved = [notice["frame"] for notice in watcher.notices if notice["event"] == "saved"][-1]
 
     [place] = api.ask("GET", SUBSCRIBER + "/places", subscriber)["items"]
-    assert (place["film_id"], place["frame"]) == (PILOT, saved)
+    assert (place["film_id"], place["frame"]) == (film, saved)
+    [record] = await_records(api, subscriber, 1)
+    assert (record["film_id"], record["reason"]) == (film, "quit") and record["sent_s"] > 0
+
+    page.open_film(token, ".resume")
+    wait_until(lambda: api.ask("GET", SUBSCRIBER + "/sessions", subscriber)["items"])
+    for _ in range(2):
+        assert api.ask("PUT", REVOKED, subscriber, film)["revoked"]
+    assert await_records(api, subscriber, 2)[1]["reason"] == "not_allowed"
+    refusal = cluster.kvod("watch", "Night Train", "--token", sell(api, subscriber), "--output",
+                           os.devnull, expect=1)
+    assert "closed to your account" in refusal.stderr
+    page.visit(f"/#token={sell(api, subscriber)}")
+    assert "Night Train" not in wait_until(lambda: page.text("#films h2"))
     shown = api.ask("GET", SUBSCRIBER, subscriber)
     assert shown["subscriber"] == str(subscriber)
+    assert [refund["film_id"] for refund in shown["revoked"]] == [film]
     assert shown["positions"] == cluster.json("subscriber", "show", subscriber)["positions"]
 
     assert api.ask("PUT", SUBSCRIBER + "/block", subscriber)["blocked"]
@@ -71,8 +118,66 @@ def test_a_film_is_sold_and_watched_and_its_viewer_forgotten(cluster, api):
     assert not api.ask("DELETE", SUBSCRIBER + "/block", subscriber)["blocked"]
     assert api.ask("DELETE", SUBSCRIBER, subscriber)["positions_erased"] == 1
     assert api.ask("GET", SUBSCRIBER + "/places", subscriber)["items"] == []
+    await_records(api, subscriber, 0)
     logged = f'key office: forgetSubscriber {{"subscriber":"{subscriber}"}}: 200'
-    assert logged in api.log.read_text()
+    assert json.dumps(logged)[1:-1] in Path(cluster.nodes["api:0"]["log"]).read_text()
+
+
+def test_a_refund_closes_one_film_to_one_household_until_it_is_undone(cluster, api):
+    def opens(subscriber, title):
+        done = cluster.kvod("watch", title, "--subscriber", subscriber, "--start", 1495, "--output",
+                            os.devnull, expect=None)
+        return done.returncode == 0
+
+    api.ask("PUT", REVOKED, 4, PILOT)
+    wait_until(lambda: not opens(4, "Rails 1"))
+    assert opens(4, "Rails 2") and opens(5, "Rails 1")
+    assert not api.ask("DELETE", REVOKED, 4, PILOT)["revoked"]
+    wait_until(lambda: opens(4, "Rails 1"))
+    api.ask("PUT", REVOKED, 4, "no such film", expect=[404])
+
+
+def test_one_session_is_closed_and_its_screen_may_play_again(cluster, api):
+    def sessions():
+        return {seat["screen"]: seat["session"]
+                for seat in api.ask("GET", SUBSCRIBER + "/sessions", 6)["items"]}
+
+    tokens = [sell(api, 6, screen=screen, screens=2) for screen in (0, 1)]
+    closed, other = (watch(cluster, token) for token in tokens)
+    other.press("pause", "paused")
+    wait_until(lambda: len(sessions()) == 2)
+    session = sessions()[0]
+    for _ in range(2):
+        api.ask("DELETE", SUBSCRIBER + "/sessions/{id}", 6, session)
+    assert closed.process.wait(60) == 1
+    assert await_records(api, 6, 1)[0]["reason"] == "not_allowed"
+    assert list(sessions()) == [1]
+    api.ask("DELETE", SUBSCRIBER + "/sessions/{id}", 7, sessions()[1], expect=[404])
+    watch(cluster, tokens[0]).quit()
+    other.quit()
+
+
+def test_the_web_page_removes_a_film_and_offers_the_next_episode(api, page):
+    api.ask("PUT", PLACE, 8, PILOT, body={"finished": True})
+    page.visit(f"/#token={sell(api, 8)}")
+    wait_until(lambda: page.text("#next-up h2") == ["Rails 2"])
+    api.ask("PUT", PLACE, 8, SECOND, body={"frame": 500})
+    page.driver.refresh()
+    wait_until(lambda: page.text("#unfinished h2") == ["Rails 2"] and not page.all("#next-up li"))
+    page.shoot("remove")
+    page.one("#unfinished .remove").click()
+    wait_until(lambda: not page.all("#unfinished li"))
+    assert api.ask("GET", SUBSCRIBER + "/places", 8)["items"][0]["frame"] == 0
+
+
+def test_a_page_cannot_remove_a_film_that_its_token_does_not_open(cluster, api):
+    api.ask("PUT", PLACE, 9, PILOT, body={"frame": 500})
+    bearer = {"Authorization": f"Bearer {sell(api, 9)}"}
+    [begun] = json.loads(cluster.http("gateway:0", "/api/unfinished", headers=bearer)[1])["titles"]
+    for token, status in ("", 401), (sell(api, 9, film=[SECOND]), 404):
+        assert cluster.http("gateway:0", f"/api/unfinished?film={begun['film']}", method="DELETE",
+                            headers={"Authorization": f"Bearer {token}"})[0] == status
+    assert api.ask("GET", SUBSCRIBER + "/places", 9)["items"][0]["frame"] == 500
 
 
 def test_a_guide_sets_the_place_at_which_a_box_opens(cluster, api):
@@ -142,11 +247,10 @@ def test_no_link_or_sidecar_brings_a_file_from_outside_the_inbox(cluster, api, i
 
 def test_a_job_says_that_its_node_was_killed_and_can_be_given_again(cluster, api, inbox):
     make_small_film(inbox / "again.mp4", 60)
-    other = ApiNode(cluster, 7601, api.key, "--inbox", inbox)
+    other = ApiNode(cluster, "api:1", api.key).wait_until_ready()
     with frozen(cluster, "server"):
         job = other.ask("POST", "/v1/ingests", body={"path": "again.mp4"})
-        other.process.kill()
-        other.process.wait()
+        cluster.signal("api:1")
     assert api.await_ingest(job)["state"] == "interrupted"
     assert api.ingest("again.mp4")["state"] == "done"
 
@@ -158,22 +262,28 @@ def test_a_key_is_kept_only_as_a_hash_and_can_be_revoked(cluster, api):
     stored = [file.read_bytes() for file in Path(cluster.nodes["store:0"]["folder"]).rglob("*.wal")]
     assert any(b"api-key/guide" in log for log in stored)
     assert not any(key.encode() in log for log in stored)
-    revoke_key(cluster, "guide")
+    assert [one["name"] for one in cluster.json("api-key", "list")["keys"]] == ["guide", "office"]
+    cluster.kvod("api-key", "revoke", "guide")
     wait_until(lambda: api.send("GET", "/v1/titles", key=key)[0] == 401)
 
 
 def test_a_key_that_came_through_a_proxy_in_the_clear_is_refused(cluster, api, tmp_path):
     proxied = {"X-Forwarded-For": "192.0.2.1"}
     assert "HTTPS" in api.ask("GET", "/v1/titles", headers=proxied, expect=[403])["detail"]
+    address = cluster.nodes["api:1"]["address"]
     certificate, private_key = tmp_path / "site.pem", tmp_path / "site.key"
     subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=kvod",
-                    "-addext", f"subjectAltName=IP:{api.host}", "-keyout", private_key, "-out",
-                    certificate], check=True, capture_output=True)
-    secure = ApiNode(cluster, 7602, api.key, "--certificate", certificate, "--private-key",
-                     private_key, tls=ssl.create_default_context(cafile=certificate))
-    assert secure.ask("GET", "/v1/titles", headers=proxied)["items"]
-    secure.process.terminate()
-    assert secure.process.wait(60) == 0
+                    "-addext", f"subjectAltName=IP:{address.split(':')[0]}", "-keyout",
+                    private_key, "-out", certificate], check=True, capture_output=True)
+    plain = cluster.file.read_text()
+    own = f"address = '{address}'"
+    assert own in plain
+    cluster.file.write_text(plain.replace(
+        own, f"{own}\ncertificate = '{certificate}'\nprivate_key = '{private_key}'"))
+    cluster.signal("api:1", signal.SIGTERM)
+    secure = ApiNode(cluster, "api:1", api.key, ssl.create_default_context(cafile=certificate))
+    assert secure.wait_until_ready().ask("GET", "/v1/titles", headers=proxied)["items"]
+    cluster.wait_until_healthy()
 
 
 def test_a_token_for_no_film_is_not_one_for_all(api):

@@ -7,6 +7,7 @@
 #include "base/os/descriptor.h"
 #include "client/gateway/attachments.h"
 #include "client/gateway/hls/sessions.h"
+#include "client/gateway/households.h"
 #include "client/gateway/listener.h"
 #include "client/gateway/peers.h"
 #include "client/gateway/rack.h"
@@ -61,11 +62,13 @@ std::string converse(gateway::Protocol serve, const std::string& input) {
   gateway::Peers peers(cluster, node, keys, context.get_executor());
   gateway::Whereabouts whereabouts;
   gateway::Attachments attachments(keys, context.get_executor());
+  gateway::Households households(keys, context.get_executor());
   const gateway::Services services{cluster,
                                    node,
                                    keys,
                                    library,
                                    attachments,
+                                   households,
                                    rack,
                                    sessions,
                                    peers,

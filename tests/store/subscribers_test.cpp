@@ -13,6 +13,8 @@
 #include "service/store/sessions/pack.h"
 #include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/expiry.h"
+#include "service/store/subscribers/issuing.h"
+#include "service/store/subscribers/log_reader.h"
 #include "service/store/subscribers/record_ranges.h"
 #include "service/store/test_viewing.h"
 
@@ -81,6 +83,46 @@ TEST_F(Keeping, FindsASessionOfAnyLengthByItsEndAndPassesOverHoursThatWereOverBe
   EXPECT_THAT(listed(subscribers_, lately), ElementsAre(2, 3));
   EXPECT_THAT(listed(subscribers_, {kAnn, lately.ended_since}), ElementsAre(2));
   EXPECT_THAT(find_record_ranges(router_, {}, now_ + 1h), IsEmpty());
+}
+
+TEST_F(Keeping, ACursorFindsWhatWasPackedOrRestoredAndItsLogKeepsNoNameTooLong) {
+  std::string cursor;
+  const auto read_on = [&](Subscribers& from) {
+    const IssuedRecords page = from.read_issued(cursor, 100);
+    cursor = page.cursor;
+    std::multiset<std::uint64_t> numbers;
+    for (const Bill::Issue& issue : page.issues) numbers.insert(issue.figures.value().name.number);
+    return numbers;
+  };
+  hold_own_deed(client_, store_.config());
+  add_record(kAnn, 1, days(3));
+  add_record(kBob, 2, days(2));
+  add_record(kAnn, 3, 1min, 50s, SessionEnd::kNotYet);
+  pack_records(client_, {}, now_);
+  EXPECT_THAT(read_on(subscribers_), ElementsAre(1, 2));
+  issue_records(client_, {}, now_);
+  EXPECT_THAT(read_on(subscribers_), IsEmpty());
+  issue_records(client_, {}, now_ + 3min);
+  EXPECT_THAT(read_on(subscribers_), ElementsAre(3));
+
+  const std::filesystem::path file = store_.scratch("backup");
+  back_up(store_.config(), file);
+  RealStore second{1};
+  Client client(second.start_all().config(), kPatience);
+  hold_own_deed(client, second.config());
+  issue_records(client, {}, now_);  // it finds no packs
+  restore(second.config(), file);
+  issue_records(client, {}, now_ + 3min);
+  Subscribers restored(second.config());
+  EXPECT_THROW(read_on(restored), CursorLost);
+  cursor.clear();
+  EXPECT_THAT(read_on(restored), ElementsAre(1, 2, 3));
+
+  EXPECT_EQ(count(keys::kLogPages), 2);
+  subscribers_.forget(kAnn);
+  EXPECT_EQ(count(keys::kLogPages), 1);
+  expire_log(client_, slice_of(kBob), now_ - days(1));
+  EXPECT_EQ(count(keys::kLogPages), 0);
 }
 
 TEST_F(Keeping, AnOlderBackupBringsBackNobodyWhoWasForgottenHoweverLongAgo) {

@@ -8,7 +8,7 @@ foreach(file IN LISTS site)
 endforeach()
 file(CONFIGURE OUTPUT site.inc CONTENT "@entries@" @ONLY)
 
-kvod_library(gateway FOLDERS hls rtsp web USES kvod_settop kvod_playout kvod_daemon kvod_upkeep
+kvod_library(gateway FOLDERS hls rtsp web USES kvod_settop kvod_playout kvod_daemon kvod_office kvod_upkeep
   kvod_net  kvod_media_mp4 absl::btree absl::time PkgConfig::pugixml OpenSSL::SSL PkgConfig::icu PkgConfig::uriparser)
 target_include_directories(kvod_gateway PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 # GCC 12 takes Asio's allocation of a coroutine for a mismatch whenever it inlines only half of it.

@@ -12,6 +12,7 @@
 #include "base/tls/certificate.h"
 #include "client/gateway/attachments.h"
 #include "client/gateway/hls/sessions.h"
+#include "client/gateway/households.h"
 #include "client/gateway/hub_watch.h"
 #include "client/gateway/listener.h"
 #include "client/gateway/peers.h"
@@ -99,8 +100,10 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   Workers errands(1);
   Workers encoders(thread_count());
   Workers store_reader(1);
+  Workers guide(1);
   Peers peers(cluster, node, keys, connections.get_executor());
   Attachments attachments(keys, store_reader.get_executor());
+  Households households(keys, guide.get_executor());
   const std::size_t bays = thread_count();
   Rack rack(cluster, bays, incidents, node.hub);
   io::Loop loop;
@@ -112,6 +115,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
       keys,
       library,
       attachments,
+      households,
       rack,
       sessions,
       peers,
@@ -127,8 +131,10 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
       [&] { return store_watch.date(io::Loop::now()); },
       [&] { return hub_watch.hub_serves(); }};
   const absl::Cleanup end_connections = [&] {
-    for (Workers* workers : {&connections, &errands, &encoders, &store_reader}) workers->halt();
-    for (Workers* workers : {&store_reader, &encoders, &errands, &connections}) workers->shutdown();
+    for (Workers* workers : {&connections, &errands, &encoders, &store_reader, &guide})
+      workers->halt();
+    for (Workers* workers : {&guide, &store_reader, &encoders, &errands, &connections})
+      workers->shutdown();
   };
 
   store_watch.connect(keys.store_config());

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/core/unicode.h"
+#include "operate/office/next_up.h"
 #include "protocol/auth/grant.h"
 #include "service/access/rights.h"
 
@@ -65,6 +66,13 @@ void Library::replace(const Directory& directory) {
   std::multimap<Rank, const Entry*> ranked;
   for (const Entry& entry : entries->by_name) ranked.emplace(rank_of(entry.title), &entry);
   for (const auto& [rank, entry] : ranked) entries->as_listed.push_back(entry);
+  for (const Entry& entry : entries->by_name) {
+    if (office::is_an_episode(entry.title)) entries->episodes.push_back(&entry.title);
+  }
+  for (const Title* episode : office::find_episodes(directory)) {
+    if (episode->retired)
+      entries->episodes.push_back(&entries->retired_episodes.emplace_back(*episode));
+  }
   auto titles = directory.titles();
   const std::scoped_lock lock(mutex_);
   entries_ = std::move(entries);
@@ -91,15 +99,23 @@ std::vector<std::optional<Protection>> Library::earlier_protections(TitleId id) 
 void Library::replace(const store::StopList& stop_list) {
   const std::scoped_lock lock(mutex_);
   stale_ = stop_list.stale ? ~store::Slices() : stop_list.stale_slices;
-  blocked_.clear();
+  orders_.clear();
   for (const auto& [subscriber, orders] : stop_list.orders) {
-    if (orders.blocked_since) blocked_.push_back(subscriber);
+    if (orders.blocked_since || !orders.refunds.empty())
+      orders_.emplace_hint(orders_.end(), subscriber, orders);
   }
 }
 
-bool Library::blocks(SubscriberId subscriber) const {
+store::Orders Library::orders_of(SubscriberId subscriber) const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::binary_search(blocked_, subscriber);
+  const auto found = orders_.find(subscriber);
+  return found == orders_.end() ? store::Orders{} : found->second;
+}
+
+std::shared_ptr<const std::vector<const Title*>> Library::episodes() const {
+  const auto entries = snapshot();
+  if (entries == nullptr) return std::make_shared<std::vector<const Title*>>();
+  return {entries, &entries->episodes};
 }
 
 std::optional<std::string> Library::why_not(const auth::Claim& claim, const Title& title,
@@ -107,7 +123,8 @@ std::optional<std::string> Library::why_not(const auth::Claim& claim, const Titl
   if (const std::scoped_lock lock(mutex_); stale_[store::slice_of(claim.subscriber)]) {
     return std::nullopt;
   }
-  auto refusal = access::check_rights(claim, title, blocks(claim.subscriber));
+  const store::Orders orders = orders_of(claim.subscriber);
+  auto refusal = access::check_rights(claim, title, &orders);
   if (!refusal && now) refusal = access::check_window(title, *now);
   return refusal ? std::optional(refusal->text) : std::nullopt;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -14,7 +15,7 @@
 
 namespace kvod::gateway {
 
-// The titles on offer, and who is blocked from all of them, for any thread to read.
+// The titles on offer, and who is barred from them, for any thread to read.
 class Library {
  public:
   static constexpr const char* kNotLoaded = "the gateway has yet to read the catalog";
@@ -27,12 +28,18 @@ class Library {
   void replace(const Directory& directory);
   void replace(const store::StopList& stop_list);
   void note_losses(const Directory& directory);  // which the servers tell, with no title changing
-  bool blocks(SubscriberId subscriber) const;
+  store::Orders orders_of(SubscriberId subscriber) const;
+  bool blocks(SubscriberId subscriber) const {
+    return orders_of(subscriber).blocked_since.has_value();
+  }
   // Why an access node would refuse a newcomer that title, if the gateway is in touch with the
   // store. An old copy must not refuse one whom a node would admit. With no date, the licence
   // window is left out.
   std::optional<std::string> why_not(const auth::Claim& claim, const Title& title,
                                      std::optional<auth::WallTime> now) const;
+
+  // For office::find_next_up(). They live as long as the list.
+  std::shared_ptr<const std::vector<const Title*>> episodes() const;
 
   bool is_loaded() const { return snapshot() != nullptr; }
   std::optional<Title> find(std::string_view name) const;
@@ -59,6 +66,8 @@ class Library {
   struct Entries {
     std::vector<Entry> by_name;
     std::vector<const Entry*> as_listed;
+    std::deque<Title> retired_episodes;
+    std::vector<const Title*> episodes;
   };
 
   struct EarlierProtection {
@@ -71,7 +80,7 @@ class Library {
   store::Slices stale_ = ~store::Slices();
   mutable std::mutex mutex_;
   std::shared_ptr<const Entries> entries_;
-  std::vector<SubscriberId> blocked_;  // in order
+  std::map<SubscriberId, store::Orders> orders_;  // of those who have a block or a refund
   std::unordered_map<TitleId, Title> titles_;
   std::set<TitleId> lost_;                            // variants
   std::map<TitleId, std::vector<ServerId>> holders_;  // when each asset last had any

@@ -19,6 +19,7 @@ class context;  // NOLINT(readability-identifier-naming)
 namespace kvod::gateway {
 
 class Attachments;
+class Households;
 class Peers;
 class Rack;
 class Whereabouts;
@@ -36,6 +37,7 @@ struct Services {
   const CurrentKeys& keys;
   const Library& library;
   Attachments& attachments;
+  Households& households;
   Rack& rack;
   hls::Sessions& hls;
   Peers& peers;

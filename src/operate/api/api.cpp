@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <csignal>
-
 #include "base/io/loop.h"
 #include "operate/api/backend.h"
 #include "operate/api/ingest_jobs.h"
@@ -11,7 +9,9 @@
 #include "operate/api/routes.h"
 #include "operate/api/stored_keys.h"
 #include "operate/cluster/credentials.h"
+#include "operate/cluster/process.h"
 #include "operate/upkeep/survey.h"
+#include "service/store/subscribers/issuing.h"
 
 namespace kvod::api {
 namespace {
@@ -28,24 +28,62 @@ void follow_keys(const std::stop_token& stop, const store::StoreConfig& config, 
   } while (store::rest(stop, kReadKeysEvery));
 }
 
+// Anybody may read them, so they name no address or path.
+Json describe_troubles(const Gate& gate, const Backend& backend, const std::string& fingerprint) {
+  Json troubles = Json::array();
+  if (!gate.knows_keys(io::Loop::now())) {
+    troubles.push_back({{"kind", "store_unreachable"},
+                        {"sentence", "cannot reach the store, so it takes no key"},
+                        {"fault", true}});
+  }
+  return {{"troubles", troubles},
+          {"has_catalog", backend.has_directory()},
+          {"version", KVOD_VERSION},
+          {"key_fingerprint", fingerprint}};
+}
+
+Handlers route_the_node(const Gate& gate, Backend& backend) {
+  const std::string fingerprint = auth::fingerprint(cluster::load_keys(backend.cluster()));
+  const auto check_health = [&backend](const Call&) {
+    backend.date();
+    if (!backend.has_directory()) throw Problem(Status::kUnavailable, "waiting for the store");
+    return Answer{.body = {{"healthy", true}}};
+  };
+  return {{"checkHealth", check_health},
+          {"showTroubles",
+           [&gate, &backend, fingerprint](const Call&) {
+             return Answer{.body = describe_troubles(gate, backend, fingerprint)};
+           }},
+          {"showStatus", [&backend](const Call&) {
+             return Answer{.body = upkeep::survey_with_titles(backend.cluster())};
+           }}};
+}
+
 }  // namespace
 
-void run(const cluster::Cluster& cluster, const cluster::Node& node, const Inbox& inbox,
-         const std::filesystem::path& program) {
-  std::signal(SIGPIPE, SIG_IGN);
+void run(const cluster::Cluster& cluster, std::uint32_t id) {
+  const cluster::Node& node = cluster.node({cluster::Role::kApi, id});
   io::Loop loop;
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
   Backend backend(cluster);
-  IngestJobs jobs(backend, program, inbox);
+  IngestJobs jobs(backend, cluster::this_program(), node.inbox);
   Gate gate;
-  const std::jthread key_follower(follow_keys, cluster::store_config(cluster), std::ref(gate));
+  const std::jthread key_follower(follow_keys, backend.store_config(), std::ref(gate));
+  // While nobody could read them, records are issued only as they are packed.
+  const std::jthread issuer([&](const std::stop_token& stop) {
+    store::run_issuing(
+        backend.store_config(),
+        [&] { return gate.has_a_key_for("records") ? backend.date_if_known() : std::nullopt; },
+        stop);
+  });
 
-  Handlers handlers{{"showStatus", [&](const Call&) {
-                       return Answer{.body = upkeep::survey_with_titles(cluster)};
-                     }}};
-  for (Handlers some : {route_titles(backend), route_ingests(jobs), route_subscribers(backend),
-                        route_places(backend)}) {
-    handlers.merge(some);
+  Handlers handlers = route_the_node(gate, backend);
+  handlers.merge(route_ingests(jobs));
+  for (const Routes& routes :
+       {route_titles(), route_subscribers(), route_places(), route_records()}) {
+    for (const auto& [operation, route] : routes) {
+      handlers[operation] = std::bind_front(route, std::ref(backend));
+    }
   }
   const Service service(gate, std::move(handlers));
   const Port port(node, service);

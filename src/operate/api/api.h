@@ -1,14 +1,11 @@
 #pragma once
 
-#include "operate/api/ingest_order.h"
 #include "operate/cluster/cluster.h"
 
-// The back office's node. No command starts it until it has its cursor over records: see
-// journal/an-api-for-the-back-office.md.
+// The back office's node.
 namespace kvod::api {
 
-// Serves at the node's address until SIGINT or SIGTERM. `program` is the path of `kvod`.
-void run(const cluster::Cluster& cluster, const cluster::Node& node, const Inbox& inbox,
-         const std::filesystem::path& program);
+// Serves until SIGINT or SIGTERM.
+void run(const cluster::Cluster& cluster, std::uint32_t id);
 
 }  // namespace kvod::api

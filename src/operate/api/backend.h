@@ -8,7 +8,8 @@
 #include "operate/cluster/cluster.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/catalog/follower.h"
-#include "service/store/sessions/etcd_session_store.h"
+#include "service/store/etcd/agreed_clock.h"
+#include "service/store/etcd/client.h"
 #include "service/store/subscribers/subscribers.h"
 
 namespace kvod::api {
@@ -18,7 +19,7 @@ class Backend {
  public:
   // For one thread at a time. They are used again, since a handshake takes longer than most calls.
   struct Clients {
-    explicit Clients(const store::StoreConfig& config);
+    Clients(const store::StoreConfig& config, const store::AgreedClock& clock);
 
     store::Catalog catalog;
     store::Subscribers subscribers;
@@ -30,8 +31,12 @@ class Backend {
   ~Backend();
 
   const cluster::Cluster& cluster() const { return cluster_; }
+  const store::StoreConfig& store_config() const { return config_; }
   std::shared_ptr<Clients> borrow_clients();
-  store::Date date() const;  // by the members' clocks
+  // By the members' clocks. The second throws a Problem until they have been heard.
+  std::optional<store::Date> date_if_known() const;
+  store::Date date() const;
+  bool has_directory() const { return has_directory_; }
 
   // By its id, or an earlier one, as the store has it now. Throws a Problem if there is none.
   store::Film find_film(const std::string& id);
@@ -46,21 +51,19 @@ class Backend {
     boost::asio::post(own_thread_, std::move(task));
     return result.get();
   }
-  // By the same way as a box's, and so in one order with those.
-  store::SaveOutcome save(const store::Save& save);
 
  private:
   store::Post poster();
 
   const cluster::Cluster& cluster_;
   store::StoreConfig config_;
+  store::AgreedClock clock_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<Clients>> idle_;
+  std::atomic<bool> has_directory_ = false;
   Directory directory_;  // this and the rest belong to the thread
-  bool has_directory_ = false;
   boost::asio::thread_pool own_thread_{1};
   store::Follower follower_;
-  store::EtcdSessionStore sessions_;
 };
 
 }  // namespace kvod::api

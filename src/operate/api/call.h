@@ -4,6 +4,7 @@
 
 #include "operate/api/fields.h"
 #include "operate/api/router.h"
+#include "operate/office/subscriber_number.h"
 
 namespace kvod::api {
 
@@ -14,6 +15,7 @@ struct Call {
     const auto found = match.parameters.find(name);
     return found == match.parameters.end() ? "" : found->second;
   }
+  SubscriberId subscriber() const { return office::parse_subscriber(parameter("subscriber")); }
 
   Match match;
   Fields fields;

@@ -19,6 +19,7 @@ enum class Status : std::uint16_t {
   kNotFound = 404,
   kMethodNotAllowed = 405,
   kConflict = 409,
+  kGone = 410,
   kTooLarge = 413,
   kTooMany = 429,
   kInternalError = 500,
@@ -55,6 +56,7 @@ struct Answer {
 
   Status status = Status::kOk;
   Json body;
+  std::string text;  // the body, if that has been written as JSON already
 };
 
 inline Answer Answer::of(const Problem& problem) {

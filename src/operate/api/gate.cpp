@@ -2,6 +2,8 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
+
 namespace kvod::api {
 
 void Gate::learn(Time asked, const std::vector<ApiKey>& keys) {
@@ -14,6 +16,12 @@ void Gate::learn(Time asked, const std::vector<ApiKey>& keys) {
 bool Gate::knows_keys(Time now) const {
   const std::scoped_lock lock(mutex_);
   return now < known_until_;
+}
+
+bool Gate::has_a_key_for(const std::string& scope) const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(
+      by_hash_, [&](const auto& each) { return each.second.key.scopes.contains(scope); });
 }
 
 std::string Gate::admit(Time now, const Request& request, const std::string& scope) {

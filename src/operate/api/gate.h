@@ -21,6 +21,7 @@ class Gate {
   // The store's keys, by a reading that began at `asked`.
   void learn(Time asked, const std::vector<ApiKey>& keys);
   bool knows_keys(Time now) const;
+  bool has_a_key_for(const std::string& scope) const;
   // Returns the key's name. Throws a Problem.
   std::string admit(Time now, const Request& request, const std::string& scope);
 

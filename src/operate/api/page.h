@@ -13,12 +13,16 @@ class Page {
   static constexpr std::size_t kUsualItems = 100;
   static constexpr std::size_t kMostItems = 1000;
 
-  explicit Page(const Call& call) {
+  static std::size_t limit_of(const Call& call) {
+    std::size_t limit = kUsualItems;
     if (call.match.parameters.contains("limit") &&
-        (!absl::SimpleAtoi(call.parameter("limit"), &limit_) || limit_ < 1 ||
-         limit_ > kMostItems)) {
+        (!absl::SimpleAtoi(call.parameter("limit"), &limit) || limit < 1 || limit > kMostItems)) {
       throw Problem(Status::kBadRequest, "limit must be a whole number from 1 to {}", kMostItems);
     }
+    return limit;
+  }
+
+  explicit Page(const Call& call) : limit_(limit_of(call)) {
     const std::string after = call.parameter("after");
     if (!after.empty() && !absl::SimpleHexAtoi(after, &after_.emplace())) {
       throw Problem(Status::kBadRequest, "after must be the `next` of an earlier page");
@@ -38,7 +42,7 @@ class Page {
   Answer with(Json items) const { return {.body = {{"items", std::move(items)}, {"next", next_}}}; }
 
  private:
-  std::size_t limit_ = kUsualItems;
+  std::size_t limit_;
   std::optional<std::uint64_t> after_;
   Json next_;
 };

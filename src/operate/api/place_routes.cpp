@@ -1,25 +1,15 @@
-#include "base/os/entropy.h"
 #include "operate/api/backend.h"
 #include "operate/api/page.h"
 #include "operate/api/routes.h"
 #include "operate/office/accounts.h"
+#include "operate/office/guide.h"
 #include "operate/office/next_up.h"
-#include "operate/office/subscriber_number.h"
 
 namespace kvod::api {
 namespace {
 
-using Kind = store::Save::Kind;
-
-// A guide is one more screen of the household, so it overwrites no box's own place.
-constexpr std::uint8_t kGuidesScreen = UINT8_MAX;
-
-SubscriberId subscriber_of(const Call& call) {
-  return office::parse_subscriber(call.parameter("subscriber"));
-}
-
 office::Viewings read_viewings(Backend& backend, const Call& call) {
-  return backend.borrow_clients()->subscribers.read(subscriber_of(call)).viewings;
+  return backend.borrow_clients()->subscribers.read_viewings(call.subscriber());
 }
 
 Answer list_places(Backend& backend, const Call& call) {
@@ -33,29 +23,8 @@ Answer list_places(Backend& backend, const Call& call) {
   }));
 }
 
-// `frame` is of that edition. The answer is the household's position afterwards.
-Answer save(Backend& backend, const Call& call, const Title& title, Kind kind, FrameIndex frame,
-            bool finished = false) {
-  const store::Date now = backend.date();
-  const store::SaveOutcome outcome =
-      backend.save({.viewing = {subscriber_of(call), title.film_key()},
-                    .session = os::fresh_seed(),
-                    .began = now,
-                    .sequence = 1,
-                    .kind = kind,
-                    .frame = frame - title.place_shift,
-                    .date = now,
-                    .parting = store::Parting::kViewerLeft,
-                    .screen = kGuidesScreen,
-                    .finished = finished,
-                    .evidence = Evidence::kReported});
-  using enum store::SaveOutcome;
-  if (outcome == kTooManyBookmarks) {
-    throw Problem(Status::kConflict, "a film has {} bookmarks at most", kMaxBookmarks);
-  }
-  if (outcome == kTooLate || outcome == kBarred) {
-    throw Problem(Status::kConflict, "a later change has overtaken this one");
-  }
+// The household's, after a change.
+Answer position_in(const Title& title, Backend& backend, const Call& call) {
   return {.body = office::describe_position(
               title.film_key(), read_viewings(backend, call)[title.film_key()], &title)};
 }
@@ -69,16 +38,18 @@ Answer set_place(Backend& backend, const Call& call) {
   const FrameIndex last = title.timeline.extent.last();
   const bool finished = call.fields.flag("finished").value_or(false);
   const auto frame = call.fields.whole("frame", 0, last);
-  return save(backend, call, title, Kind::kPosition,
-              finished ? frame.value_or(last) : required(frame, "frame"), finished);
+  office::set_place(backend.borrow_clients()->subscribers, call.subscriber(), title,
+                    {finished ? frame.value_or(last) : required(frame, "frame"), finished});
+  return position_in(title, backend, call);
 }
 
-// To erase the place would let any save that is on its way bring it back, however old.
 Answer remove_place(Backend& backend, const Call& call) {
-  return save(backend, call, title_of(backend, call), Kind::kPosition, 0);
+  const Title title = title_of(backend, call);
+  office::remove_place(backend.borrow_clients()->subscribers, call.subscriber(), title);
+  return position_in(title, backend, call);
 }
 
-Answer edit_bookmark(Kind kind, Backend& backend, const Call& call) {
+Answer edit_bookmark(bool is_set, Backend& backend, const Call& call) {
   const Title title = title_of(backend, call);
   FrameIndex frame = 0;
   if (!absl::SimpleAtoi(call.parameter("frame"), &frame) || frame < 0 ||
@@ -86,7 +57,9 @@ Answer edit_bookmark(Kind kind, Backend& backend, const Call& call) {
     throw Problem(Status::kBadRequest, "frame must be a whole number from 0 to {}",
                   title.timeline.extent.last());
   }
-  return save(backend, call, title, kind, frame);
+  office::set_bookmark(backend.borrow_clients()->subscribers, call.subscriber(), title, frame,
+                       is_set);
+  return position_in(title, backend, call);
 }
 
 Answer list_next_up(Backend& backend, const Call& call) {
@@ -94,7 +67,8 @@ Answer list_next_up(Backend& backend, const Call& call) {
   const office::Viewings viewings = read_viewings(backend, call);
   const store::Date now = backend.date();
   return page.with(backend.with_directory([&](const Directory& directory) {
-    std::vector<office::NextUp> episodes = office::find_next_up(viewings, directory, now);
+    std::vector<office::NextUp> episodes =
+        office::find_next_up(viewings, office::find_episodes(directory), now);
     page.cut(episodes, [](const office::NextUp& one) { return raw(one.episode->film_key()); });
     Json items = Json::array();
     for (const office::NextUp& one : episodes) items.push_back(office::describe_next_up(one));
@@ -104,14 +78,13 @@ Answer list_next_up(Backend& backend, const Call& call) {
 
 }  // namespace
 
-Handlers route_places(Backend& backend) {
-  const auto on = [&](auto handler) { return std::bind_front(handler, std::ref(backend)); };
-  return {{"listPlaces", on(list_places)},
-          {"setPlace", on(set_place)},
-          {"removePlace", on(remove_place)},
-          {"addBookmark", on(std::bind_front(edit_bookmark, Kind::kBookmark))},
-          {"removeBookmark", on(std::bind_front(edit_bookmark, Kind::kBookmarkRemoval))},
-          {"listNextUp", on(list_next_up)}};
+Routes route_places() {
+  return {{"listPlaces", list_places},
+          {"setPlace", set_place},
+          {"removePlace", remove_place},
+          {"addBookmark", std::bind_front(edit_bookmark, true)},
+          {"removeBookmark", std::bind_front(edit_bookmark, false)},
+          {"listNextUp", list_next_up}};
 }
 
 }  // namespace kvod::api

@@ -37,7 +37,9 @@ asio::awaitable<void> send(net::Connection& connection, const Answer& answer, bo
     response.set(http::field::retry_after, "1");
   }
   response.keep_alive(keep_alive);
-  response.body() = answer.body.dump(-1, ' ', false, Json::error_handler_t::replace);
+  response.body() = !answer.text.empty()
+                        ? answer.text
+                        : answer.body.dump(-1, ' ', false, Json::error_handler_t::replace);
   response.prepare_payload();
   connection.close_after(kTimeToTakeAnswer);
   co_await http::async_write(connection, response, asio::use_awaitable);

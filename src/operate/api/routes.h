@@ -2,15 +2,18 @@
 
 #include "operate/api/call.h"
 
-// Each function gives the handlers of some routes. They keep the reference.
+// Each function gives the handlers of some routes.
 namespace kvod::api {
 
 class Backend;
 class IngestJobs;
 
-Handlers route_titles(Backend& backend);
-Handlers route_ingests(IngestJobs& jobs);
-Handlers route_subscribers(Backend& backend);
-Handlers route_places(Backend& backend);
+using Routes = std::map<std::string, std::function<Answer(Backend&, const Call&)>>;
+
+Routes route_titles();
+Routes route_subscribers();
+Routes route_places();
+Routes route_records();
+Handlers route_ingests(IngestJobs& jobs);  // they keep the reference
 
 }  // namespace kvod::api

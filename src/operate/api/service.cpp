@@ -27,7 +27,8 @@ Answer call_handler(const Handlers::mapped_type& handler, const Call& call) try 
 Service::Service(Gate& gate, Handlers handlers) : gate_(gate), handlers_(std::move(handlers)) {
   std::size_t used = 0;
   for (const Operation& operation : router_.operations()) {
-    ensure(handlers_.contains(operation.id) != operation.scope.empty(), "a route has a handler");
+    ensure(handlers_.contains(operation.id) != (operation.id == "describeApi"),
+           "a route has a handler");
     used += handlers_.count(operation.id);
   }
   ensure(used == handlers_.size(), "a handler has a route");
@@ -36,19 +37,21 @@ Service::Service(Gate& gate, Handlers handlers) : gate_(gate), handlers_(std::mo
 std::variant<Call, Answer> Service::receive(Time now, const Request& request) const try {
   Match match = router_.match(request.method, request.target);
   const Operation& operation = *match.operation;
-  if (operation.scope.empty()) return answer_anybody(now, operation);
+  if (operation.scope.empty()) return answer_anybody(now, std::move(match));
   std::string key_name = gate_.admit(now, request, operation.scope);
   return Call{std::move(match), Fields(request.body, operation.fields), std::move(key_name)};
 } catch (const Problem& problem) {
   return Answer::of(problem);
 }
 
-Answer Service::answer_anybody(Time now, const Operation& operation) const {
+Answer Service::answer_anybody(Time now, Match match) const {
+  const Operation& operation = *match.operation;
   static const Json kDocument = Json::parse(openapi_text());
   if (operation.id == "describeApi") return {.body = kDocument};
-  ensure(operation.id == "checkHealth", "only two routes take no key");
-  if (!gate_.knows_keys(now)) throw Problem(Status::kUnavailable, "the store does not answer");
-  return {.body = {{"healthy", true}}};
+  if (operation.id == "checkHealth" && !gate_.knows_keys(now)) {
+    throw Problem(Status::kUnavailable, "the store does not answer");
+  }
+  return handlers_.at(operation.id)({std::move(match), Fields("", {})});
 }
 
 // A change that failed may have been stored all the same, so it is logged too.

@@ -10,7 +10,8 @@ namespace kvod::api {
 // Turns requests into answers, and whatever goes wrong into a problem. Any thread may call it.
 class Service {
  public:
-  // There must be a handler for each operation that takes a key.
+  // There must be a handler for each operation but `describeApi`. One that takes no key must not
+  // block.
   Service(Gate& gate, Handlers handlers);
 
   // Takes any bytes, and does not block.
@@ -19,7 +20,7 @@ class Service {
   Answer carry_out(const Call& call) const;
 
  private:
-  Answer answer_anybody(Time now, const Operation& operation) const;
+  Answer answer_anybody(Time now, Match match) const;
 
   Gate& gate_;
   Router router_;

@@ -32,8 +32,8 @@ class Api : public testing::Test {
   Handlers stand_ins() {
     Handlers handlers;
     for (const Operation& operation : router.operations()) {
-      if (operation.scope.empty()) continue;
-      guarded.push_back(&operation);
+      if (operation.id == "describeApi") continue;
+      if (!operation.scope.empty()) guarded.push_back(&operation);
       handlers[operation.id] = [this](const Call& call) { return handle(call); };
     }
     return handlers;
@@ -63,8 +63,9 @@ class Api : public testing::Test {
   const Service service{gate, stand_ins()};
 };
 
-TEST_F(Api, OnlyItsHealthAndItsDescriptionAreOpenToAll) {
-  EXPECT_EQ(guarded.size(), router.operations().size() - 2);
+TEST_F(Api, OnlyItsHealthItsTroublesAndItsDescriptionAreOpenToAll) {
+  EXPECT_EQ(guarded.size(), router.operations().size() - 3);
+  EXPECT_EQ(ask({"GET", "/troubles"}).status, Status::kOk);
   EXPECT_EQ(ask({"GET", "/health"}).status, Status::kOk);
   EXPECT_EQ(ask({"GET", "/v1/openapi.json"}).body["openapi"], "3.0.3");
 }

@@ -56,12 +56,11 @@ Answer retire_title(Backend& backend, const Call& call) {
 
 }  // namespace
 
-Handlers route_titles(Backend& backend) {
-  const auto on = [&](auto handler) { return std::bind_front(handler, std::ref(backend)); };
-  return {{"listTitles", on(list_titles)},
-          {"showTitle", on(show_title)},
-          {"changeTitle", on(change_title)},
-          {"retireTitle", on(retire_title)}};
+Routes route_titles() {
+  return {{"listTitles", list_titles},
+          {"showTitle", show_title},
+          {"changeTitle", change_title},
+          {"retireTitle", retire_title}};
 }
 
 }  // namespace kvod::api

@@ -23,7 +23,7 @@ class LoopbackSlice {
     bool gateway = false;
     std::uint32_t recorders = 0;
     std::uint32_t store_groups = 1;  // in all
-    bool api = false;
+    std::uint32_t api_nodes = 0;
   };
   // These nodes, each at its own address, with their files in `folder`. The store has three
   // addresses, with a member of every group at each.

@@ -91,8 +91,10 @@ Cluster LoopbackSlice::lay_out(const std::filesystem::path& folder, Size size) c
   add(Role::kAccess, kAccessNodes, size.access_nodes);
   add(Role::kGateway, kGateway, size.gateway ? 1 : 0);
   add(Role::kRecorder, kRecorders, size.recorders);
-  add(Role::kApi, kApi, size.api ? 1 : 0);
-  if (size.api) cluster.nodes.back().inbox = {root / "inbox"};
+  add(Role::kApi, kApi, size.api_nodes);
+  for (Node& node : cluster.nodes) {
+    if (node.name.role == Role::kApi) node.inbox = {root / "inbox"};
+  }
   return cluster;
 }
 

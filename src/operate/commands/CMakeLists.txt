@@ -1,4 +1,5 @@
 kvod_library(commands USES
+  kvod_api
   kvod_cluster
   kvod_core
   kvod_daemon

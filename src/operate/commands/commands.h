@@ -22,6 +22,7 @@ void add_restore(CLI::App& app);
 void add_token(CLI::App& app);
 void add_subscriber(CLI::App& app);
 void add_records(CLI::App& app);
+void add_api_key(CLI::App& app);
 
 // Viewers
 void add_watch(CLI::App& app);

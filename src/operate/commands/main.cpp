@@ -33,6 +33,7 @@ int run(int argc, char** argv) {
   kvod::commands::add_token(app);
   kvod::commands::add_subscriber(app);
   kvod::commands::add_records(app);
+  kvod::commands::add_api_key(app);
   kvod::commands::add_watch(app);
   kvod::commands::add_plan(app);
   kvod::commands::add_simulate(app);

@@ -5,6 +5,7 @@
 #include "base/core/error.h"
 #include "client/gateway/gateway.h"
 #include "lab/hosts/test_bench.h"
+#include "operate/api/api.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/daemon/daemon.h"
@@ -51,6 +52,7 @@ void add_nodes(CLI::App& app) {
   add_node_command(app, "gateway", "Run one gateway: RTSP, the web player and the console",
                    gateway::run);
   add_node_command(app, "recorder", "Run one recorder of live feeds", daemon::run_recorder);
+  add_node_command(app, "api", "Run one node of the back office's API", api::run);
   add_node_command(app, "relay", "Carry multicast where the network has none", daemon::run_relay);
 }
 

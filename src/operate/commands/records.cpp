@@ -1,25 +1,15 @@
-#include <absl/strings/numbers.h>
-#include <fmt/format.h>
+#include "operate/office/records.h"
 
-#include <nlohmann/json.hpp>
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+#include <fmt/format.h>
 
 #include "base/core/error.h"
 #include "operate/cluster/credentials.h"
 #include "operate/commands/cluster_option.h"
 #include "operate/commands/commands.h"
 #include "operate/commands/subscriber_options.h"
-#include "operate/office/json.h"
 #include "service/store/subscribers/subscribers.h"
-
-namespace kvod::store {
-NLOHMANN_JSON_SERIALIZE_ENUM(SessionEnd, {{SessionEnd::kLost, "lost"},
-                                          {SessionEnd::kSuspended, "lost"},
-                                          {SessionEnd::kQuit, "quit"},
-                                          {SessionEnd::kEnd, "end"},
-                                          {SessionEnd::kDisplaced, "displaced"},
-                                          {SessionEnd::kBlocked, "blocked"},
-                                          {SessionEnd::kNotAllowed, "not_allowed"}})
-}  // namespace kvod::store
 
 namespace kvod::commands {
 namespace {
@@ -44,27 +34,9 @@ store::Date parse_since(const std::string& text) {
   return store::Date(std::chrono::milliseconds(absl::ToUnixMillis(time)));
 }
 
-// There may be millions, and building an object for each took most of the command's time.
 void print_record(const store::SessionReport& record) {
-  const auto json = [](const nlohmann::json& value) {
-    return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  };
   fmt::memory_buffer line;
-  const auto out = std::back_inserter(line);
-  fmt::format_to(out, R"({{"subscriber":{},"screen":{},"title":{},"began":"{}","ended":"{}")",
-                 raw(record.name.subscriber), record.screen, json(record.title),
-                 office::iso_date(record.name.began), office::iso_date(record.date()));
-  if (!record.film_id.empty()) {
-    fmt::format_to(out, R"(,"film_id":{},"hub":{},"sent_s":{:.3f})", json(record.film_id),
-                   json(record.hub), to_seconds(record.sent()));
-  }
-  if (record.watched) fmt::format_to(out, R"(,"watched_s":{:.3f})", to_seconds(*record.watched));
-  if (record.missing.count() > 0) {
-    fmt::format_to(out, R"(,"missing_s":{:.3f})", to_seconds(record.missing));
-  }
-  if (record.stalls) fmt::format_to(out, R"(,"stalls":{})", *record.stalls);
-  fmt::format_to(out, R"(,"gap_frames":{},"reason":{},"session":"{:016x}"}})", record.gap_frames,
-                 json(record.end), record.name.number);
+  office::write_record(record, line);
   fmt::print("{}\n", std::string_view(line.data(), line.size()));
 }
 

@@ -23,6 +23,10 @@ std::string account_text(const OrderedJson& account) {
   };
   std::string text = account["blocked"] ? "is blocked, since " + or_dash(account["blocked_since"])
                                         : "is not blocked";
+  for (const OrderedJson& refund : account["revoked"]) {
+    text += fmt::format("\nThe film {} is closed to them, since {}", or_dash(refund["film_id"]),
+                        or_dash(refund["revoked_at"]));
+  }
   for (const OrderedJson& seat : account["playing"]) {
     text +=
         fmt::format("\nScreen {} is on, since {}", seat["screen"].dump(), or_dash(seat["began"]));

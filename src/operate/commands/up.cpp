@@ -36,6 +36,10 @@ void print_text(const cluster::Cluster& cluster) {
     fmt::print("\nWatch       {}\nConsole     {}\nRTSP        {}\nHLS         {}\n", links.player,
                links.console, links.rtsp, links.hls);
   }
+  for (const cluster::Node& node : cluster.all(cluster::Role::kApi)) {
+    fmt::print("API         {}://{}\n", node.certificate.empty() ? "http" : "https",
+               node.address.to_string());
+  }
   fmt::print("\nThe cluster is up, as {} describes it. Ctrl-C stops it.\n", cluster.file.string());
   fmt::print("Next: kvod ingest FILM, kvod watch TITLE, kvod status\n");
 }
@@ -55,6 +59,8 @@ void add_up(CLI::App& app) {
       ->check(CLI::Range(1, 512));
   command.add_option("--recorders", wishes.recorders, "For a new cluster (default: 2)")
       ->check(CLI::Range(0, 64));
+  command.add_option("--api-nodes", wishes.api_nodes, "For a new cluster (default: 1)")
+      ->check(CLI::Range(0, 8));
   command.add_option("--bitrate-kbps", wishes.bitrate_kbps, "For a new cluster (default: 6000)")
       ->check(CLI::Range(20, 100'000));
   command

@@ -138,7 +138,7 @@ void Shell::run(Service& service) {
   weigh.set(started_);
   // A passing job, such as an ingest, is a stranger: it must not shut the door while it runs.
   os::SiblingClocks siblings{
-      {"server", "access", "store", "gateway", "recorder", "relay", "boxes", "crowd"}};
+      {"server", "access", "store", "gateway", "recorder", "relay", "api", "boxes", "crowd"}};
   io::Timer weigh_cores(loop_, [&](Time now) {
     cores_.read(now, siblings.read(), os::count_processors());
     weigh_cores.set(now + kWeighCoresEvery);

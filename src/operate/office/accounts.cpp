@@ -81,8 +81,13 @@ Json describe_seats(const std::vector<store::Household::Seat>& seats) {
 
 Json describe_account(const store::Subscribers::Account& account, const Directory& directory) {
   const std::optional<store::Date> since = account.blocked_since;
+  Json refunds = Json::array();
+  for (const auto& [film_id, date] : account.refunded) {
+    refunds.push_back({{"film_id", film_id}, {"revoked_at", iso_date(date)}});
+  }
   return {{"blocked", since.has_value()},
           {"blocked_since", since ? Json(iso_date(*since)) : Json()},
+          {"revoked", refunds},
           {"playing", describe_seats(account.playing)},
           {"positions", describe_positions(account.viewings, directory)}};
 }

@@ -5,10 +5,6 @@ namespace {
 
 auto number_of(const Title& title) { return std::pair(title.about.season, title.about.episode); }
 
-bool is_an_episode(const Title& title) {
-  return !title.about.series.empty() && title.about.episode > 0;
-}
-
 const store::SavedPlace* place_in(const Viewings& viewings, const Title& title) {
   const auto viewing = viewings.find(title.film_key());
   return viewing == viewings.end() ? nullptr : viewing->second.places.summary();
@@ -16,13 +12,11 @@ const store::SavedPlace* place_in(const Viewings& viewings, const Title& title) 
 
 // By series. A place at the very start is one that was removed, or says nothing.
 std::map<std::string, NextUp> find_last_watched(const Viewings& viewings,
-                                                const Directory& directory) {
+                                                const std::vector<const Title*>& episodes) {
   std::map<std::string, NextUp> last;
-  for (const auto& [film, record] : viewings) {
-    const Title* title = directory.current_edition(film);
-    const store::SavedPlace* saved = record.places.summary();
-    if (title == nullptr || saved == nullptr || !is_an_episode(*title)) continue;
-    if (!saved->place.finished && saved->in(*title).frame == 0) continue;
+  for (const Title* title : episodes) {
+    const store::SavedPlace* saved = place_in(viewings, *title);
+    if (saved == nullptr || (!saved->place.finished && saved->in(*title).frame == 0)) continue;
     NextUp& latest = last[title->about.series];
     if (latest.episode == nullptr || saved->reached > latest.watched) {
       latest = {title, saved->reached};
@@ -33,15 +27,30 @@ std::map<std::string, NextUp> find_last_watched(const Viewings& viewings,
 
 }  // namespace
 
-std::vector<NextUp> find_next_up(const Viewings& viewings, const Directory& directory,
-                                 store::Date now) {
-  const std::map<std::string, NextUp> last = find_last_watched(viewings, directory);
+bool is_an_episode(const Title& title) {
+  return !title.about.series.empty() && title.about.episode > 0;
+}
+
+std::vector<const Title*> find_episodes(const Directory& directory) {
+  std::vector<const Title*> episodes;
+  for (const auto& [id, title] : directory.titles()) {
+    if (is_an_episode(title) && &title == directory.current_edition(title.film_key())) {
+      episodes.push_back(&title);
+    }
+  }
+  return episodes;
+}
+
+std::vector<NextUp> find_next_up(const Viewings& viewings,
+                                 const std::vector<const Title*>& episodes, store::Date now) {
+  const std::map<std::string, NextUp> last = find_last_watched(viewings, episodes);
   if (last.empty()) return {};
   std::map<std::string, NextUp> next;
-  for (const auto& [id, title] : directory.titles()) {
+  for (const Title* episode : episodes) {
+    const Title& title = *episode;
     const auto watched = last.find(title.about.series);
-    if (watched == last.end() || !is_an_episode(title) || title.is_rendition() || title.retired ||
-        !title.window.contains(now) || number_of(title) < number_of(*watched->second.episode)) {
+    if (watched == last.end() || title.retired || !title.window.contains(now) ||
+        number_of(title) < number_of(*watched->second.episode)) {
       continue;
     }
     const store::SavedPlace* saved = place_in(viewings, title);

@@ -31,7 +31,7 @@ class NextEpisode : public testing::Test {
 
   std::vector<std::string> next() const {
     std::vector<std::string> names;
-    for (const NextUp& one : find_next_up(viewings, directory, now)) {
+    for (const NextUp& one : find_next_up(viewings, find_episodes(directory), now)) {
       names.push_back(one.episode->name);
     }
     return names;

@@ -76,18 +76,6 @@ Json describe_audio(const Title& title) {
   return tracks;
 }
 
-Json describe_subtitles(const Title& title) {
-  Json tracks = Json::array();
-  for (const auto& [language, forced, hearing_impaired, commentary, service] : title.subtitles) {
-    tracks.push_back({{"language", language},
-                      {"forced", forced},
-                      {"hearing_impaired", hearing_impaired},
-                      {"commentary", commentary},
-                      {"caption_service", service}});
-  }
-  return tracks;
-}
-
 Json describe(std::optional<std::chrono::sys_seconds> date) {
   if (!date) return nullptr;
   return fmt::format("{:%FT%TZ}", fmt::gmtime(date->time_since_epoch().count()));
@@ -174,6 +162,18 @@ Json describe_title(const Title& title, const CopyReports& reports, double strea
 }
 
 }  // namespace
+
+Json describe_subtitles(const Title& title) {
+  Json tracks = Json::array();
+  for (const auto& [language, forced, hearing_impaired, commentary, service] : title.subtitles) {
+    tracks.push_back({{"language", language},
+                      {"forced", forced},
+                      {"hearing_impaired", hearing_impaired},
+                      {"commentary", commentary},
+                      {"caption_service", service}});
+  }
+  return tracks;
+}
 
 Json describe_titles(const cluster::Cluster& cluster, store::Catalog& catalog,
                      const std::vector<Title>& titles, const Directory& directory) {

@@ -6,6 +6,7 @@
 
 namespace kvod::office {
 
+Json describe_subtitles(const Title& title);
 // `directory` gives their copies. A title that it lacks has none.
 Json describe_titles(const cluster::Cluster& cluster, store::Catalog& catalog,
                      const std::vector<Title>& titles, const Directory& directory);

@@ -48,6 +48,7 @@ std::vector<Finding> check_sandbox(const cluster::Cluster& cluster,
   for (const cluster::Node& node : local) {
     forbid(node.certificate, kHiddenFromUnits, "hidden from");
     forbid(node.private_key, kHiddenFromUnits, "hidden from");
+    for (const fs::path& folder : node.inbox) forbid(folder, kHiddenFromUnits, "hidden from");
     if (!cluster::has_a_folder(node.name.role)) continue;
     for (const fs::path& folder : {node.folder, node.flash ? node.flash->folder : fs::path()}) {
       forbid(folder, kHiddenFromUnits, "hidden from");

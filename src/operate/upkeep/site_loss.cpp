@@ -152,7 +152,7 @@ class Loss {
 
   // A gateway that names no hub serves the viewers of any.
   void check_spares() {
-    for (const Role role : {Role::kGateway, Role::kRelay, Role::kRecorder}) {
+    for (const Role role : {Role::kGateway, Role::kRelay, Role::kRecorder, Role::kApi}) {
       for (const std::string& hub : hubs_struck(role)) {
         const auto stands_in = [&](const Node& node) {
           return is_left(node) && (node.hub == hub || node.hub.empty());

@@ -29,7 +29,9 @@ os::Descriptor lock(const fs::path& folder) {
 }
 
 void create(const fs::path& folder, const LocalWishes& wishes) {
-  cluster::LoopbackSlice::Size size{.gateway = true, .recorders = wishes.recorders.value_or(2)};
+  cluster::LoopbackSlice::Size size{.gateway = true,
+                                    .recorders = wishes.recorders.value_or(2),
+                                    .api_nodes = wishes.api_nodes.value_or(1)};
   size.servers = wishes.servers.value_or(size.servers);
   size.access_nodes = wishes.access_nodes.value_or(size.access_nodes);
   Cluster cluster = cluster::LoopbackSlice().lay_out(folder, size);
@@ -37,6 +39,9 @@ void create(const fs::path& folder, const LocalWishes& wishes) {
   cluster.budgets.bitrate_kbps = wishes.bitrate_kbps.value_or(cluster.budgets.bitrate_kbps);
   cluster.budgets.max_bitrate_kbps = wishes.max_bitrate_kbps;
   cluster.generated.titles = wishes.generated_titles.value_or(0);
+  for (const cluster::Node& node : cluster.nodes) {
+    for (const fs::path& inbox : node.inbox) fs::create_directories(inbox);
+  }
   cluster::save(cluster);
 }
 
@@ -51,6 +56,7 @@ void check(const Cluster& cluster, const LocalWishes& wishes) {
   agree("--servers", wishes.servers, cluster.all(cluster::Role::kServer).size());
   agree("--access-nodes", wishes.access_nodes, cluster.all(cluster::Role::kAccess).size());
   agree("--recorders", wishes.recorders, cluster.all(cluster::Role::kRecorder).size());
+  agree("--api-nodes", wishes.api_nodes, cluster.all(cluster::Role::kApi).size());
   agree("--generated-titles", wishes.generated_titles, cluster.generated.titles);
   agree("--bitrate-kbps", wishes.bitrate_kbps, cluster.budgets.bitrate_kbps);
   agree("--max-bitrate-kbps", wishes.max_bitrate_kbps,

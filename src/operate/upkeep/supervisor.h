@@ -11,6 +11,7 @@ struct LocalWishes {
   std::optional<std::uint32_t> servers;
   std::optional<std::uint32_t> access_nodes;
   std::optional<std::uint32_t> recorders;
+  std::optional<std::uint32_t> api_nodes;
   std::optional<std::uint32_t> generated_titles;
   std::optional<double> bitrate_kbps;
   std::optional<double> max_bitrate_kbps;

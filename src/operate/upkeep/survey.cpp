@@ -105,10 +105,15 @@ Json of_this_release(Json answer) {
   return answer;
 }
 
-// Its /health fails with its hub too, but the hub's own nodes are to be blamed for that.
-Json status_of_gateway(const Node& gateway) {
-  if (!cluster::ask_health(gateway).has_value()) throw Error("does not answer");
-  const Json answer = of_this_release(cluster::ask_troubles(gateway));
+// These have no port for administration.
+bool is_public(const Node& node) {
+  return node.name.role == Role::kGateway || node.name.role == Role::kApi;
+}
+
+// A gateway's /health fails with its hub too, but the hub's own nodes are to be blamed for that.
+Json status_of_public(const Node& node) {
+  if (!cluster::ask_health(node).has_value()) throw Error("does not answer");
+  const Json answer = of_this_release(cluster::ask_troubles(node));
   if (!answer.value("has_catalog", true)) throw Error("waiting for the store");
   return judged({{"healthy", true}, {"troubles", answer["troubles"]}});
 }
@@ -293,10 +298,10 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
     if (node.name.role == Role::kStore) {
       return judged(status_of(cluster, groups[node.group].members, node));
     }
-    if (node.name.role != Role::kGateway) {
+    if (!is_public(node)) {
       return judged(of_this_release(admin.get(node, "/status", {{"screens", "1"}})));
     }
-    return status_of_gateway(node);
+    return status_of_public(node);
   });
   std::ranges::move(ask_all(cluster.all(Role::kRelay),
                             [&](const Node& relay) { return relay_status(relay, nodes); }),
@@ -398,10 +403,12 @@ KeyCensus take_key_census(const cluster::Cluster& cluster) {
   std::set<std::string> running = answering_to(keys);
   keys.cluster.previous.reset();
   std::set<std::string> renewed = answering_to(keys);
-  for (const Json& gateway : ask_all(cluster.all(Role::kGateway), cluster::ask_troubles)) {
-    if (gateway.contains("troubles")) running.insert(gateway["node"].get<std::string>());
-    if (gateway.value("key_fingerprint", "") == auth::fingerprint(keys)) {
-      renewed.insert(gateway["node"].get<std::string>());
+  std::vector<Node> public_nodes;
+  std::ranges::copy_if(cluster.nodes, std::back_inserter(public_nodes), is_public);
+  for (const Json& node : ask_all(public_nodes, cluster::ask_troubles)) {
+    if (node.contains("troubles")) running.insert(node["node"].get<std::string>());
+    if (node.value("key_fingerprint", "") == auth::fingerprint(keys)) {
+      renewed.insert(node["node"].get<std::string>());
     }
   }
   KeyCensus census;

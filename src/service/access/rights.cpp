@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/core/unicode.h"
 
@@ -25,8 +26,15 @@ bool opens(const auth::Claim& claim, const Title& title) {
          std::ranges::any_of(title.aliases, allows_film);
 }
 
-std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title, bool is_blocked) {
-  if (is_blocked) return Refusal{wire::BLOCKED, "the account is blocked"};
+std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
+                                    const store::Orders* orders) {
+  if (orders != nullptr) {
+    if (orders->blocked_since) return Refusal{wire::BLOCKED, "the account is blocked"};
+    const auto is_refunded = std::bind_front(&store::Orders::has_refunded, orders);
+    if (is_refunded(title.film_id) || std::ranges::any_of(title.aliases, is_refunded)) {
+      return Refusal{wire::NOT_ALLOWED, "this film has been closed to your account"};
+    }
+  }
   if (opens(claim, title)) return std::nullopt;
   return Refusal{wire::NOT_ALLOWED, "the token does not allow this title"};
 }
@@ -36,7 +44,8 @@ std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title
   const Title* successor =
       claim.opens_all() ? nullptr : directory.find_by_viewings(title.viewings_id());
   const bool replaced = successor != nullptr && !successor->retired;
-  return check_rights(claim, replaced ? *successor : title, stop_list.blocks(claim.subscriber));
+  return check_rights(claim, replaced ? *successor : title,
+                      stop_list.find_orders(claim.subscriber));
 }
 
 std::optional<Refusal> check_key_holder(const auth::Claim& claim, const Title& title) {
@@ -55,6 +64,9 @@ std::optional<Refusal> check_session(const store::SessionName& session,
                                      std::optional<AccessId> node,
                                      const store::StopList& stop_list) {
   if (stop_list.forgot(session)) return Refusal{wire::BLOCKED, "the account has been erased"};
+  if (stop_list.has_closed(session)) {
+    return Refusal{wire::NOT_ALLOWED, "this viewing was ended from your account"};
+  }
   if (stop_list.displaces(session, node)) return displaced();
   return std::nullopt;
 }

@@ -12,8 +12,9 @@ namespace kvod::access {
 
 bool opens(const auth::Claim& claim, const Title& title);
 
-// For a title that is on offer.
-std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title, bool is_blocked);
+// For a title that is on offer. `orders` are the subscriber's, or null.
+std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
+                                    const store::Orders* orders);
 // Labels are those of the title that has replaced this one, since only that can be given any.
 std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title,
                                     const Directory& directory, const store::StopList& stop_list);
@@ -21,7 +22,8 @@ std::optional<Refusal> check_rights(const auth::Claim& claim, const Title& title
 std::optional<Refusal> check_key_holder(const auth::Claim& claim, const Title& title);
 std::optional<Refusal> check_purged(const Directory& directory, TitleId id);
 Refusal displaced();
-// Whether it has been displaced, or its subscriber forgotten. Neither can be undone.
+// Whether it has been displaced or closed, or its subscriber forgotten. None of these can be
+// undone.
 std::optional<Refusal> check_session(const store::SessionName& session,
                                      std::optional<AccessId> node,
                                      const store::StopList& stop_list);

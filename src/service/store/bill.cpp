@@ -1,6 +1,7 @@
 #include "service/store/bill.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace kvod::store {
 namespace {
@@ -35,7 +36,36 @@ void add_session(SessionReport& sum, const SessionReport& later) {
   }
 }
 
+void merge_session(std::vector<SessionReport>& sessions, const SessionReport& report) {
+  const auto order = [](const SessionReport& one) {
+    return std::pair(one.name.began, one.name.number);
+  };
+  // The first session may have only read the manifest, and then nobody reports it.
+  if (sessions.empty()) sessions.push_back({.name = Bill::name_for(report)});
+  // A report this late is of a session that has been added to the first.
+  if (sessions.size() == Bill::kMostSessions && order(report) < order(sessions[1])) return;
+  auto own = std::ranges::find(sessions, report.name, &SessionReport::name);
+  if (own == sessions.end()) {
+    const auto next =
+        std::ranges::upper_bound(sessions.begin() + 1, sessions.end(), order(report), {}, order);
+    own = sessions.insert(next, SessionReport{});
+  }
+  own->merge(report);
+  if (sessions.size() <= Bill::kMostSessions) return;
+  add_session(sessions[0], sessions[1]);
+  sessions.erase(sessions.begin() + 1);
+}
+
+bool has_moved_on(const Bill& bill) {
+  const std::optional<SessionReport>& issued = bill.issues.back().figures;
+  return issued && *issued != bill.statement();
+}
+
 }  // namespace
+
+bool is_finished(const SessionReport& total, Date now) {
+  return total.end != SessionEnd::kNotYet || now >= total.date() + 3 * SessionReport::kEvery;
+}
 
 SessionName Bill::name_for(const SessionReport& report) {
   const Presence& presence = report.presence;
@@ -44,23 +74,10 @@ SessionName Bill::name_for(const SessionReport& report) {
 }
 
 void Bill::merge(const SessionReport& report) {
-  const auto order = [](const SessionReport& one) {
-    return std::pair(one.name.began, one.name.number);
-  };
-  // The first session may have only read the manifest, and then nobody reports it.
-  if (sessions.empty()) sessions.push_back({.name = name_for(report)});
-  // A report this late is of a session that has been added to the first.
-  if (sessions.size() == kMostSessions && order(report) < order(sessions[1])) return;
-  auto own = std::ranges::find(sessions, report.name, &SessionReport::name);
-  if (own == sessions.end()) {
-    const auto next =
-        std::ranges::upper_bound(sessions.begin() + 1, sessions.end(), order(report), {}, order);
-    own = sessions.insert(next, SessionReport{});
-  }
-  own->merge(report);
-  if (sessions.size() <= kMostSessions) return;
-  add_session(sessions[0], sessions[1]);
-  sessions.erase(sessions.begin() + 1);
+  if (issues.empty() || issues.back().figures) return merge_session(sessions, report);
+  SessionReport issued = statement();
+  merge_session(sessions, report);
+  if (statement() != issued) issues.back().figures = std::move(issued);
 }
 
 SessionReport Bill::total() const {
@@ -69,6 +86,39 @@ SessionReport Bill::total() const {
   std::for_each(sessions.begin() + 1, sessions.end(),
                 [&](const SessionReport& later) { add_session(sum, later); });
   return sum;
+}
+
+SessionReport Bill::statement() const {
+  SessionReport stated = total();
+  stated.received = stated.sent();
+  stated.sent_by_stay.clear();
+  stated.screens = 1;
+  stated.moves = 0;
+  stated.presence = {};
+  if (stated.end == SessionEnd::kNotYet || stated.end == SessionEnd::kSuspended) {
+    stated.end = SessionEnd::kLost;
+  }
+  return stated;
+}
+
+bool Bill::is_issued_in(std::uint32_t its_log) const {
+  return !issues.empty() && log == its_log && !has_moved_on(*this);
+}
+
+// A restored record enters the new log only as it stands, and keeps its version if that is the
+// same.
+void Bill::issue(std::uint32_t its_log, std::uint64_t position) {
+  const std::uint32_t version =
+      issues.empty() ? 1 : issues.back().version + (has_moved_on(*this) ? 1 : 0);
+  if (std::exchange(log, its_log) != its_log) issues.clear();
+  if (issues.size() >= kMostIssues) issues.erase(issues.begin());
+  issues.push_back({version, position});
+}
+
+std::optional<Bill::Issue> Bill::issue_at(std::uint32_t its_log, std::uint64_t position) const {
+  const auto found = std::ranges::find(issues, position, &Issue::position);
+  if (log != its_log || found == issues.end()) return std::nullopt;
+  return Issue{found->version, position, found->figures ? *found->figures : statement()};
 }
 
 }  // namespace kvod::store

@@ -153,11 +153,30 @@ void Household::expire(Date now) {
   if (std::erase_if(seats, has_lapsed) > 0) call_the_roll(*this, now);
 }
 
+bool Household::close(std::uint64_t session, Date now) {
+  expire(now);
+  bool has_a_seat = false;
+  for (Seat& seat : seats) {
+    if (seat.session.number != session) continue;
+    has_a_seat = true;
+    if (seat.is_stopped()) continue;
+    seat.state = kClosed;
+    seat.until = now + kLease;
+    call_the_roll(*this, now);
+  }
+  return has_a_seat;
+}
+
 bool Household::stops(const SessionName& session, std::optional<AccessId> node) const {
   return std::ranges::any_of(seats, [&](const Seat& seat) {
-    return seat.session == session &&
-           (seat.state == kDisplaced || (seat.state == kDuplicate && seat.node == node));
+    return seat.session == session && seat.is_stopped() &&
+           (seat.state != kDuplicate || seat.node == node);
   });
+}
+
+bool Household::has_closed(const SessionName& session) const {
+  return std::ranges::any_of(
+      seats, [&](const Seat& seat) { return seat.session == session && seat.state == kClosed; });
 }
 
 bool Household::awaits_answer(const SessionName& session, std::optional<AccessId> node) const {

@@ -28,6 +28,7 @@ struct Household {
     kDisplaced = 1,  // it stays so until its lease ends, for every node to see
     kAnswered = 2,
     kDuplicate = 3,  // the same session plays at another node too, so it must stop at this one
+    kClosed = 4,     // by the operator; it stays like one that is displaced
   };
 
   struct Seat {
@@ -41,7 +42,7 @@ struct Household {
     State state = State::kUnproven;
     bool may_be_paused = false;  // by its last answer
 
-    bool is_stopped() const { return state == State::kDisplaced || state == State::kDuplicate; }
+    bool is_stopped() const { return state != State::kUnproven && state != State::kAnswered; }
     // A node that is unknown may be any.
     bool is_of(const SessionName& name, std::optional<AccessId> at) const {
       return session == name && (!node || !at || node == at);
@@ -55,10 +56,13 @@ struct Household {
   // `now` is the store's date when the report is applied.
   void hear(const SessionReport& report, Date now);
   void expire(Date now);
+  // Returns whether a session of that number has a seat.
+  bool close(std::uint64_t session, Date now);
 
   bool stops(const SessionName& session, std::optional<AccessId> node) const;
+  bool has_closed(const SessionName& session) const;
   bool awaits_answer(const SessionName& session, std::optional<AccessId> node) const;
-  // What every node must know for those two, which for most households is nothing.
+  // What every node must know for those three, which for most households is nothing.
   Household for_stop_list() const;
 
   bool operator==(const Household&) const = default;

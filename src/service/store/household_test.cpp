@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "service/store/orders.h"
+
 namespace kvod::store {
 namespace {
 
@@ -31,6 +33,40 @@ std::vector<int> playing(const Household& household) {
     if (!seat.is_stopped()) screens.push_back(seat.screen);
   }
   return screens;
+}
+
+TEST(Seats, OneThatTheOperatorClosedIsStoppedAtAnyNodeAndMakesRoom) {
+  Household household;
+  const SessionReport first = on_screen(0, 2, 0s);
+  household.hear(first, kNow);
+  household.hear(on_screen(1, 2, 1s), kNow);
+  EXPECT_FALSE(household.close(7, kNow));
+  for (int tries = 0; tries < 2; ++tries) EXPECT_TRUE(household.close(0, kNow));
+  household.hear(first, kNow);
+  EXPECT_TRUE(household.for_stop_list().has_closed(first.name));
+  EXPECT_TRUE(household.stops(first.name, AccessId{1}));
+  household.hear(on_screen(2, 2, 2s), kNow);
+  EXPECT_THAT(playing(household), ElementsAre(1, 2));
+}
+
+TEST(Refunds, AreMergedFilmByFilmAndApartFromABlock) {
+  Orders backup;
+  backup.decide_refund("a", true, kEvening);
+  Orders node = backup;
+  node.decide_refund("a", false, kEvening - 1h);  // by a clock that is behind
+  node.decide(true, kEvening + 1min);
+  Orders restored = backup;
+  restored.decide_refund("b", true, kEvening + 2min);
+  restored.merge(node);
+  node.merge(restored);
+  node.merge(backup);
+  EXPECT_EQ(node, restored);
+  EXPECT_TRUE(node.blocked_since && !node.has_refunded("a") && node.has_refunded("b"));
+
+  node.decide(false, kEvening + 3min);
+  node.forgotten = kEvening + 4min;
+  node.expire(kEvening + 2 * Orders::kForgottenFor);
+  EXPECT_EQ(node, (Orders{.refunds = {{"b", {kEvening + 2min, true}}}}));
 }
 
 TEST(Seats, GoToTheNewestInWhateverOrderTheReportsCome) {

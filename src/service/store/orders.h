@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <optional>
+#include <string>
 #include <tuple>
 
 #include "service/store/session_report.h"
@@ -26,11 +28,38 @@ struct Orders {
     auto operator<=>(const Tombstone&) const = default;
   };
 
+  // It has a date of its own. If it shared the block's, a refund in a restored store would outrank
+  // a block that only the nodes remember.
+  struct Refund {
+    Date decided{};
+    bool stands = false;  // one that was undone stays, to outrank a backup's
+
+    auto operator<=>(const Refund&) const = default;
+  };
+  static constexpr std::size_t kMostRefunds = 1000;
+
   Date decided{};  // when they were last blocked or unblocked
   std::optional<Date> blocked_since;
   std::optional<Date> forgotten;
   std::optional<Date> last_blocked;  // it outlasts the unblock, which brings no grant back
   std::optional<Tombstone> tombstone;
+  std::map<std::string, Refund> refunds;  // by the films' ids
+
+  bool has_refunded(const std::string& film_id) const {
+    const auto found = refunds.find(film_id);
+    return found != refunds.end() && found->second.stands;
+  }
+  // When their rights last changed.
+  Date last_decided() const {
+    Date last = decided;
+    for (const auto& [film_id, refund] : refunds) last = std::max(last, refund.decided);
+    return last;
+  }
+
+  void decide_refund(const std::string& film_id, bool stands, Date now) {
+    Refund& refund = refunds[film_id];
+    refund = {std::max(now, refund.decided + Date::duration(1)), stands};
+  }
 
   // An order outranks the last one, whatever its giver's clock says.
   void decide(bool block, Date now) {
@@ -53,13 +82,19 @@ struct Orders {
     forgotten = std::max(forgotten, other.forgotten);
     last_blocked = std::max(last_blocked, other.last_blocked);
     tombstone = std::max(tombstone, other.tombstone);
+    for (const auto& [film_id, refund] : other.refunds) {
+      refunds[film_id] = std::max(refunds[film_id], refund);
+    }
   }
 
-  // The store then keeps the number of somebody who was forgotten only for a block, or a later
-  // order.
+  // The store then keeps the number of somebody who was forgotten only for a block, a refund, or a
+  // later order.
   void expire(Date now) {
     if (!forgotten || now < *forgotten + kForgottenFor) return;
-    if (!blocked_since && decided <= *forgotten) *this = {};
+    std::erase_if(refunds, [this](const auto& each) {
+      return !each.second.stands && each.second.decided <= *forgotten;
+    });
+    if (!blocked_since && decided <= *forgotten) *this = {.refunds = std::move(refunds)};
     forgotten.reset();
   }
 

@@ -60,6 +60,7 @@ const SavedPlace* last_reached(const std::vector<SavedPlace>& slots, const Saved
 }  // namespace
 
 Place SavedPlace::in(const Title& edition) const {
+  if (origin == Origin::kRemoved) return {.evidence = place.evidence};
   const FrameIndex last = std::max<FrameIndex>(edition.timeline.extent.last(), 0);
   const FrameIndex frame = std::clamp<FrameIndex>(place.frame + edition.place_shift, 0, last);
   return {frame, place.finished || edition.is_over_at(frame), place.evidence};
@@ -150,7 +151,10 @@ const SavedPlace* Places::for_opening(std::uint8_t screen, Date now) const {
   const SavedPlace* left = own(screen);
   const bool rebooted =
       left != nullptr && left->parting == Parting::kNone && now < left->saved + kRebootsWithin;
-  return rebooted ? left : reached_last(screen);
+  const auto overrules = [left](const SavedPlace& saved) {
+    return saved.origin != Origin::kPlayed && was_reached_before(*left, saved);
+  };
+  return rebooted && std::ranges::none_of(slots_, overrules) ? left : reached_last(screen);
 }
 
 std::vector<const SavedPlace*> Places::choices() const {

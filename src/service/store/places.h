@@ -17,6 +17,13 @@ enum class Parting : std::uint8_t {
   kViewerLeft = 2,  // by an act of their own, so somebody was at the screen
 };
 
+// How a place came to be. These numbers are stored.
+enum class Origin : std::uint8_t {
+  kPlayed = 0,
+  kChosen = 1,   // in a guide
+  kRemoved = 2,  // likewise. It is the start of every edition, however that is cut
+};
+
 // A place, as one session of one screen saved it.
 struct SavedPlace {
   Place place;  // its frame is of the film's first edition, like a stored bookmark
@@ -32,6 +39,7 @@ struct SavedPlace {
   // When the viewer asked for this play. It is kept only for an unattended place that they then
   // left, or that a late key led to, which counts unless another screen has played since.
   Date opened{};
+  Origin origin = Origin::kPlayed;
 
   // The same scene in an edition that is cut differently, or the nearest that the edition has.
   Place in(const Title& edition) const;
@@ -74,7 +82,8 @@ class Places {
   // Where a viewer left after unattended play takes the rank of their last act on that screen:
   // its last attended fact, or the opening.
   const SavedPlace* reached_last(std::uint8_t screen) const;
-  // The same, but a box that has rebooted goes on from its own place.
+  // The same, but a box that has rebooted goes on from its own place, unless a guide has since set
+  // another or removed it.
   const SavedPlace* for_opening(std::uint8_t screen, Date now) const;
   // What a viewer may choose from, the latest first: each screen's own place, and its last fact.
   std::vector<const SavedPlace*> choices() const;

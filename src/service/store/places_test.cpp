@@ -63,6 +63,32 @@ TEST_F(PlaceRules, AnEstimateServesOnlyItsOwnScreenAndLeavesTheFactToChoose) {
   EXPECT_EQ(record.places.choices().back()->place, Place{2253});
 }
 
+TEST_F(PlaceRules, ABoxThatRebootsHeedsAGuideButNoOtherScreen) {
+  Player box(kTv, kFriday);
+  store(box.reaches(1000, kFriday + 1min));
+  store(Player(kPhone, kFriday + 2min).reaches(2000, kFriday + 3min));
+  EXPECT_EQ(opens_at(kTv), 1000);
+  Player guide(kUnusedScreen, kFriday + 4min);
+  guide.origin = Origin::kChosen;
+  store(guide.reaches(3000, kFriday + 4min));
+  EXPECT_EQ(opens_at(kTv), 3000);
+
+  store(box.reaches(1100, kFriday + 5min));
+  store(Player(kPhone, kFriday + 6min).reaches(2100, kFriday + 7min));
+  EXPECT_EQ(opens_at(kTv), 1100);
+}
+
+TEST_F(PlaceRules, AFilmThatWasRemovedIsAtTheStartOfAnEditionThatIsShifted) {
+  store(Player(kTv, kFriday).reaches(1000, kFriday + 1min));
+  Player guide(kUnusedScreen, kFriday + 2min);
+  guide.origin = Origin::kRemoved;
+  store(guide.reaches(0, kFriday + 2min));
+  Title recut;
+  recut.timeline.extent.end = 5000;
+  recut.place_shift = 300;
+  EXPECT_EQ(record.places.for_opening(kTv, kFriday + 1h)->in(recut).frame, 0);
+}
+
 TEST_F(PlaceRules, ExpiryNeverBringsBackAPlaceThatWasOvertaken) {
   Player paused(kTv, kFriday);
   store(paused.reaches(1005, kFriday + 1min));

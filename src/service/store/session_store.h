@@ -60,6 +60,7 @@ struct Save {
   Date touched{};
   std::optional<StoredGrant> grant;  // if the session was admitted
   bool is_relayed = false;  // the session plays through another node, which has been asked too
+  Origin origin = Origin::kPlayed;
 
   bool operator==(const Save&) const = default;
 };

@@ -26,6 +26,10 @@ struct StopList {
   bool is_stale_for(SubscriberId subscriber) const {
     return stale || stale_slices[slice_of(subscriber)];
   }
+  const Orders* find_orders(SubscriberId subscriber) const {
+    const auto found = orders.find(subscriber);
+    return found == orders.end() ? nullptr : &found->second;
+  }
   bool blocks(SubscriberId subscriber) const {
     const auto found = orders.find(subscriber);
     return found != orders.end() && found->second.blocked_since.has_value();
@@ -35,7 +39,7 @@ struct StopList {
     constexpr std::chrono::seconds kTimeToNotice{10};
     if (!is_stale_for(subscriber)) return date;
     const auto found = orders.find(subscriber);
-    const Date ordered = found == orders.end() ? Date{} : found->second.decided;
+    const Date ordered = found == orders.end() ? Date{} : found->second.last_decided();
     if (!stale_since) return ordered;
     return std::max(ordered,
                     date - std::chrono::ceil<Date::duration>(now - *stale_since + kTimeToNotice));
@@ -54,6 +58,10 @@ struct StopList {
   bool displaces(const SessionName& session, std::optional<AccessId> node = {}) const {
     const auto found = households.find(session.subscriber);
     return found != households.end() && found->second.stops(session, node);
+  }
+  bool has_closed(const SessionName& session) const {
+    const auto found = households.find(session.subscriber);
+    return found != households.end() && found->second.has_closed(session);
   }
   // The date of the roll call that the session has yet to answer.
   std::optional<Date> roll_call_for(const SessionName& session,

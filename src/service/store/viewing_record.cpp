@@ -103,7 +103,8 @@ SaveOutcome save_place(Places& places, const Save& save, Date now) {
        .reached = save.date,
        .touched = save.touched,
        .saved = now,
-       .opened = std::min(asked_for_at(save), save.date)});
+       .opened = std::min(asked_for_at(save), save.date),
+       .origin = save.origin});
   if (!is_of(*places.own(save.screen), save)) return SaveOutcome::kSuperseded;
   return is_of(*places.reached_last(save.screen), save) ? SaveOutcome::kCommitted
                                                         : SaveOutcome::kOvertaken;

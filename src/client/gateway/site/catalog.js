@@ -12,6 +12,9 @@ const RETRY_MS = 3000;
 let player = null;
 let closing = null; // of the last film, whose place the list must have
 let placesShown = null;
+let begun = [];
+let nextUp = [];
+let episodesShown = null;
 
 // The film is in the tab's history, so Back, Forward and a reload all come to the right page.
 // Only a reload goes on with the same viewing, and so keeps its pass.
@@ -105,28 +108,60 @@ const search = loader(
     showProblem(error.message);
   });
 
+function removableCard(title) {
+  const remove = html('button', { class: 'remove', title: 'Take it off this list' }, 'Remove');
+  remove.onclick = () => fetchJson('api/unfinished', { film: title.film }, credential('token'), 'DELETE')
+    .then(listPlaces, (error) => showProblem(error.message));
+  const item = card(title);
+  item.querySelector('.buttons').append(remove);
+  return item;
+}
+
+// An episode that is begun is in the other list.
+function showNextUp() {
+  const titles = nextUp.filter(({ film }) => !begun.some((title) => title.film === film));
+  const episodes = titles.map(({ id, name }) => [id, name]).join();
+  if (episodes !== episodesShown) byId('next-up').replaceChildren(...titles.map(card));
+  episodesShown = episodes;
+  byId('series').hidden = titles.length === 0;
+}
+
 function showUnfinished(titles, failed = false) {
   const places = titles.map(({ id, name, position_s: position }) => [id, name, position]).join();
-  if (places !== placesShown) byId('unfinished').replaceChildren(...titles.map(card));
+  if (places !== placesShown) byId('unfinished').replaceChildren(...titles.map(removableCard));
   placesShown = places;
   byId('unread').hidden = !failed;
   byId('begun').hidden = titles.length === 0 && !failed;
+  begun = titles;
+  showNextUp();
 }
 
+async function fetchAfterClosing(path) {
+  await Promise.race([closing, sleep(CLOSING_PATIENCE_MS)]);
+  return fetchJson(path, {}, credential('token'));
+}
+
+const listNextUp = loader(
+  () => fetchAfterClosing('api/next-up'),
+  ({ titles }) => { nextUp = titles; showNextUp(); },
+  () => { nextUp = []; showNextUp(); });
+
 const listUnfinished = loader(
-  async () => {
-    await Promise.race([closing, sleep(CLOSING_PATIENCE_MS)]);
-    return fetchJson('api/unfinished', {}, credential('token'));
-  },
+  () => fetchAfterClosing('api/unfinished'),
   ({ titles }) => showUnfinished(titles),
   (error) => showUnfinished([], !error.refused)); // the search says why it was refused
+
+function listPlaces() {
+  listUnfinished();
+  listNextUp();
+}
 
 function browse() {
   placesShown = null;
   search(0);
-  listUnfinished();
+  listPlaces();
   // Only the film's own gateway waits for its last save, and behind a balancer another may answer.
-  if (closing) sleep(SAVED_WITHIN_MS).then(listUnfinished);
+  if (closing) sleep(SAVED_WITHIN_MS).then(listPlaces);
 }
 
 ignoreStrayRepeats();

@@ -65,8 +65,9 @@ export function parseJson(text) {
 }
 
 // Paths are relative, since a proxy may serve the gateway under a prefix.
-export async function fetchJson(path, query, secret) {
+export async function fetchJson(path, query, secret, method = 'GET') {
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
+    method,
     headers: { Authorization: `Bearer ${secret}` },
     signal: AbortSignal.timeout(PATIENCE_MS),
   }).catch(() => {

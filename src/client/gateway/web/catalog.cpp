@@ -5,8 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "client/gateway/attachments.h"
+#include "client/gateway/households.h"
 #include "client/gateway/pass.h"
 #include "client/gateway/tuner.h"
+#include "operate/office/guide.h"
+#include "operate/office/next_up.h"
+#include "operate/office/titles.h"
 #include "service/access/rights.h"
 
 namespace kvod::gateway::web {
@@ -25,8 +29,21 @@ Response unauthorized(std::string_view authorization, const Services& services) 
 
 Response blocked() { return Response::say(HttpStatus::forbidden, "the account is blocked"); }
 
-bool could_play(const auth::Token& token, auth::WallTime now, const Title& title) {
-  return access::opens(token.claim, title) && title.window.contains(now);
+// Tells whether the token could begin a title now.
+std::function<bool(const Title&)> offer_to(const auth::Token& token, const Services& services) {
+  return [claim = token.claim, orders = services.library.orders_of(token.claim.subscriber),
+          now = services.date()](const Title& title) {
+    return !access::check_rights(claim, title, &orders) && title.window.contains(now);
+  };
+}
+
+// `token` is what the header was found to hold.
+std::optional<Response> refuse_household(const std::optional<auth::Token>& token,
+                                         std::string_view authorization, const Services& services) {
+  if (!token) return unauthorized(authorization, services);
+  if (services.library.blocks(token->claim.subscriber)) return blocked();
+  if (services.library.is_loaded()) return std::nullopt;
+  return Response::say(HttpStatus::service_unavailable, Library::kNotLoaded);
 }
 
 std::string checksum_of_poster(const Title& title) {
@@ -73,14 +90,6 @@ nlohmann::json describe(const Title& title) {
     described.push_back(title.audio(track).role == AudioRole::kDescribed);
     roles.push_back(role_name(title.audio(track).role));
   }
-  auto subtitles = nlohmann::json::array();
-  for (const auto& [language, forced, hearing_impaired, commentary, service] : title.subtitles) {
-    subtitles.push_back({{"language", language},
-                         {"forced", forced},
-                         {"hearing_impaired", hearing_impaired},
-                         {"commentary", commentary},
-                         {"caption_service", service}});
-  }
   const About& about = title.about;
   return {{"name", title.name},
           {"id", fmt::format("{:016x}", raw(title.edition_id()))},
@@ -94,7 +103,7 @@ nlohmann::json describe(const Title& title) {
           {"audio_tracks", title.audio_tracks},
           {"audio_described", described},
           {"audio_roles", roles},
-          {"subtitles", subtitles},
+          {"subtitles", office::describe_subtitles(title)},
           {"captions", title.captions.names()},
           {"series", about.series},
           {"season", about.season},
@@ -111,7 +120,7 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
     const auto token = services.check_token(bearer(authorization));
     if (!token) return unauthorized(authorization, services);
     if (services.library.blocks(token->claim.subscriber)) return blocked();
-    is_shown = std::bind_front(could_play, *token, services.date());
+    is_shown = offer_to(*token, services);
     answer["screens"] = token->claim.screens();
   }
   if (!services.library.is_loaded()) {
@@ -137,11 +146,7 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
 boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_view authorization,
                                                  Channel& channel, const Services& services) {
   const auto token = services.check_token(bearer(authorization));
-  if (!token) co_return unauthorized(authorization, services);
-  if (services.library.blocks(token->claim.subscriber)) co_return blocked();
-  if (!services.library.is_loaded()) {
-    co_return Response::say(HttpStatus::service_unavailable, Library::kNotLoaded);
-  }
+  if (auto refusal = refuse_household(token, authorization, services)) co_return *refusal;
   const auto lister = std::make_shared<Lister>(channel);
   auth::Token asking = *token;
   if (url.query.contains("others") && asking.claim.terms) {
@@ -160,10 +165,10 @@ boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_vie
   auto titles = nlohmann::json::array();
   auto other_ages = nlohmann::json::array();
   const auth::WallTime now = services.date();
+  const auto could_play = offer_to(*token, services);
   for (const box::Unfinished& film : *lister->films) {
     const auto age = std::chrono::floor<std::chrono::seconds>(now - film.saved_at);
-    if (const auto title = services.library.find(film.title);
-        title && could_play(*token, now, *title)) {
+    if (const auto title = services.library.find(film.title); title && could_play(*title)) {
       titles.emplace_back(describe(*title))
           .update({{"position_s", film.position}, {"age_s", age.count()}});
     } else {
@@ -173,6 +178,45 @@ boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_vie
   nlohmann::json answer;
   answer["titles"] = std::move(titles);
   answer["other_ages_s"] = std::move(other_ages);
+  co_return Response::of(answer);
+}
+
+boost::asio::awaitable<Response> remove_unfinished(const Url& url, std::string_view authorization,
+                                                   const Services& services) {
+  const auto token = services.check_token(bearer(authorization));
+  if (auto refusal = refuse_household(token, authorization, services)) co_return *refusal;
+  const std::optional<Title> title = find_film(url.parameter("film"), services.library);
+  if (!title || !offer_to(*token, services)(*title)) {
+    co_return Response::say(HttpStatus::not_found, "no such film");
+  }
+  const std::function<void(store::Subscribers&)> remove = [&](store::Subscribers& store) {
+    office::remove_place(store, token->claim.subscriber, *title);
+  };
+  if (!co_await services.households.visit(remove)) {
+    co_return Response::say(HttpStatus::service_unavailable, "The film cannot be removed now.");
+  }
+  co_return Response::of(nlohmann::json::object());
+}
+
+boost::asio::awaitable<Response> list_next_up(std::string_view authorization,
+                                              const Services& services) {
+  const auto token = services.check_token(bearer(authorization));
+  if (auto refusal = refuse_household(token, authorization, services)) co_return *refusal;
+  nlohmann::json answer;
+  nlohmann::json& titles = answer["titles"] = nlohmann::json::array();
+  const auto episodes = services.library.episodes();
+  const std::function<void(store::Subscribers&)> list = [&](store::Subscribers& store) {
+    const office::Viewings viewings = store.read_viewings(token->claim.subscriber);
+    const auto could_play = offer_to(*token, services);
+    for (const office::NextUp& next : office::find_next_up(viewings, *episodes, services.date())) {
+      if (titles.size() < kTitlesPerPage && could_play(*next.episode))
+        titles.push_back(describe(*next.episode));
+    }
+  };
+  if (episodes->empty()) co_return Response::of(answer);
+  if (!co_await services.households.visit(list)) {
+    co_return Response::say(HttpStatus::service_unavailable, "The list cannot be read now.");
+  }
   co_return Response::of(answer);
 }
 

@@ -23,6 +23,14 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
 boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_view authorization,
                                                  Channel& channel, const Services& services);
 
+// Takes the URL's `film` off that list.
+boost::asio::awaitable<Response> remove_unfinished(const Url& url, std::string_view authorization,
+                                                   const Services& services);
+// The episode to watch next in each series that the household has begun, if the token could play
+// it.
+boost::asio::awaitable<Response> list_next_up(std::string_view authorization,
+                                              const Services& services);
+
 // It needs no token, since a page's images carry none. Its URL has the poster's checksum instead,
 // which only the lists give out.
 boost::asio::awaitable<Response> poster(const Url& url, const Services& services);

@@ -100,10 +100,12 @@ asio::awaitable<Response> route(const std::optional<Url>& url, const Request& re
   if (!url) co_return say(http::status::bad_request, "malformed URL");
   const bool is_hls = is_for_apps(*url);
   const bool is_licence = url->path == hls::kLicencePath;
+  const bool is_removal = url->path == "/api/unfinished" && request.method() == http::verb::delete_;
   if (is_hls && request.method() == http::verb::options) {
     co_return Response{.type = "text/plain", .for_any_site = true};
   }
-  if (!is_licence && request.method() != http::verb::get && request.method() != http::verb::head) {
+  if (!is_licence && !is_removal && request.method() != http::verb::get &&
+      request.method() != http::verb::head) {
     co_return say(http::status::not_implemented, "only GET and HEAD");
   }
   if (url->path == "/health") {
@@ -132,6 +134,8 @@ asio::awaitable<Response> route(const std::optional<Url>& url, const Request& re
   }
   if (url->path == "/poster") co_return co_await poster(*url, services);
   if (url->path == "/api/titles") co_return list_titles(*url, authorization, services);
+  if (url->path == "/api/next-up") co_return co_await list_next_up(authorization, services);
+  if (is_removal) co_return co_await remove_unfinished(*url, authorization, services);
   if (url->path == "/api/unfinished") {
     co_return co_await list_unfinished(*url, authorization, channel, services);
   }

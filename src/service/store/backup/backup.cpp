@@ -294,7 +294,8 @@ struct Filling {
   // The marks of the runs that were interrupted go too.
   void finish(std::vector<Json> last_writes = {}) {
     last_writes.insert(last_writes.end(),
-                       {erase(one_key(keys::kRestoring)), erase(keys_under(keys::kRestorers))});
+                       {erase(one_key(keys::kRestoring)), erase(keys_under(keys::kRestorers)),
+                        erase(one_key(keys::kPacksIssued))});
     run->finish(std::move(last_writes));
   }
 

@@ -25,7 +25,8 @@ std::string slice(int index) { return fmt::format("{}{:02x}/", kViewings, index)
 
 std::vector<std::string> divisions() {
   std::vector<std::string> starts{std::string(kDirectory), std::string(kHouseholds),
-                                  std::string(kRecords), std::string(kStopList)};
+                                  std::string(kRecords), std::string(kStopList),
+                                  std::string(kRecordLogs)};
   for (int index = 0; index < kSlices; ++index) {
     starts.push_back(attached_in(index));
     starts.push_back(slice(index));
@@ -64,6 +65,12 @@ std::string of(const SessionName& session) {
   const Hour hour = std::chrono::floor<std::chrono::hours>(session.began);
   return fmt::format("{}{:06x}-{:x}", records_in(hour, session.subscriber),
                      (session.began - hour).count(), session.number);
+}
+
+std::string log_head(int slice) { return fmt::format("{}{:02x}", kLogHeads, slice); }
+std::string log_pages(int slice) { return fmt::format("{}{:02x}/", kLogPages, slice); }
+std::string log_page(int slice, std::uint64_t number) {
+  return fmt::format("{}{:08x}", log_pages(slice), number);
 }
 
 std::string forgotten(SubscriberId subscriber, Date date) {

@@ -35,6 +35,11 @@ inline constexpr std::string_view kHouseholds = "household/";  // that have a se
 inline constexpr std::string_view kRecords = "record/";
 // For each hour of records, a date by which all that are packed had ended.
 inline constexpr std::string_view kPackedUntil = "packed-until/";
+// These four are explained in subscribers/record_log.h.
+inline constexpr std::string_view kRecordLogs = "issued/";
+inline constexpr std::string_view kLogHeads = "issued/head/";
+inline constexpr std::string_view kLogPages = "issued/page/";
+inline constexpr std::string_view kPacksIssued = "packs-issued";
 inline constexpr std::string_view kStopList = "stop/";  // all that access nodes follow besides
 inline constexpr std::string_view kOrders = "stop/blocked/";
 inline constexpr std::string_view kDisplaced = "stop/displaced/";
@@ -83,6 +88,9 @@ using Hour = std::chrono::sys_time<std::chrono::hours>;
 std::string records_in(Hour hour);
 std::string records_in(Hour hour, SubscriberId subscriber);
 std::string of(const SessionName& session);
+std::string log_head(int slice);
+std::string log_pages(int slice);
+std::string log_page(int slice, std::uint64_t number);
 // Says, for a while, that they were forgotten then. One subscriber's sort by date.
 std::string forgotten(SubscriberId subscriber, Date date);
 

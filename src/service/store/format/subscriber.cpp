@@ -80,6 +80,13 @@ std::string encode(const Bill& bill) {
   for (const SessionReport& session : bill.sessions) {
     write_report(session, out.has_name() ? *out.add_later_sessions() : out);
   }
+  out.set_log(bill.log);
+  for (const auto& [version, position, figures] : bill.issues) {
+    stored::Report::Issue& issue = *out.add_issues();
+    issue.set_version(version);
+    issue.set_position(position);
+    if (figures) write_report(*figures, *issue.mutable_figures());
+  }
   return versioned(out);
 }
 
@@ -89,6 +96,11 @@ Bill decode_bill(std::string_view value) {
   Bill bill{{read_report(in)}};
   for (const stored::Report& later : in.later_sessions()) {
     bill.sessions.push_back(read_report(later));
+  }
+  bill.log = in.log();
+  for (const stored::Report::Issue& issue : in.issues()) {
+    bill.issues.push_back({issue.version(), issue.position()});
+    if (issue.has_figures()) bill.issues.back().figures = read_report(issue.figures());
   }
   return bill;
 }
@@ -146,6 +158,12 @@ std::string encode(const Orders& orders) {
     out.set_tombstone(to_ms(tombstone->forgotten));
     out.set_hash_key(tombstone->hash_key.data(), tombstone->hash_key.size());
   }
+  for (const auto& [film_id, refund] : orders.refunds) {
+    stored::Orders::Refund& entry = *out.add_refunds();
+    entry.set_film_id(film_id);
+    entry.set_decided(to_ms(refund.decided));
+    entry.set_stands(refund.stands);
+  }
   return versioned(out);
 }
 
@@ -159,6 +177,9 @@ Orders decode_orders(std::string_view value) {
   if (in.has_tombstone()) {
     auto& key = orders.tombstone.emplace(Orders::Tombstone{from_ms(in.tombstone())}).hash_key;
     std::copy_n(in.hash_key().begin(), std::min(key.size(), in.hash_key().size()), key.begin());
+  }
+  for (const stored::Orders::Refund& refund : in.refunds()) {
+    orders.refunds[refund.film_id()] = {from_ms(refund.decided()), refund.stands()};
   }
   return orders;
 }

@@ -42,24 +42,27 @@ void write_place(const SavedPlace& saved, const StoredGrant& grant, Stored::Plac
   out.set_opened(ms_since({}, saved.opened));
   out.set_touched(ms_since(saved.began, saved.touched));
   out.set_saved(ms_since(saved.began, saved.saved));
+  out.set_origin(raw(saved.origin));
 }
 
 SavedPlace read_place(const Stored::Place& in, const ViewingRecord& record) {
   const auto screen = static_cast<std::uint8_t>(in.screen());
   const StoredGrant grant = grant_of(record, screen);
   const Date began = in.has_session() ? date_after({}, in.session().began()) : grant.session_began;
-  return {.place = {in.frame(), in.finished(), evidence_numbered(in.evidence())},
-          .screen = screen,
-          .unattended = in.unattended(),
-          .parting = static_cast<Parting>(
-              std::min<std::uint32_t>(in.parting(), raw(Parting::kViewerLeft))),
-          .session = in.has_session() ? in.session().number() : grant.viewing,
-          .began = began,
-          .sequence = in.sequence(),
-          .reached = date_after(began, in.reached()),
-          .touched = date_after(began, in.touched()),
-          .saved = date_after(began, in.saved()),
-          .opened = date_after({}, in.opened())};
+  return {
+      .place = {in.frame(), in.finished(), evidence_numbered(in.evidence())},
+      .screen = screen,
+      .unattended = in.unattended(),
+      .parting =
+          static_cast<Parting>(std::min<std::uint32_t>(in.parting(), raw(Parting::kViewerLeft))),
+      .session = in.has_session() ? in.session().number() : grant.viewing,
+      .began = began,
+      .sequence = in.sequence(),
+      .reached = date_after(began, in.reached()),
+      .touched = date_after(began, in.touched()),
+      .saved = date_after(began, in.saved()),
+      .opened = date_after({}, in.opened()),
+      .origin = static_cast<Origin>(std::min<std::uint32_t>(in.origin(), raw(Origin::kRemoved)))};
 }
 
 // Release 3.0.0 ranked its sessions by this date, so the household's place stays the one it was.

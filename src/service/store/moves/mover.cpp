@@ -13,6 +13,7 @@ constexpr std::size_t kListedForEachCopied = 4;
 
 // As so many loose keys. A slice's records of an hour are larger than one household's viewings.
 std::size_t weight_of(std::string_view key) {
+  if (key.starts_with(keys::kLogPages)) return 4;
   if (!keys::is_pack(key)) return 1;
   return key.starts_with(keys::kRecords) ? 32 : 4;
 }
@@ -40,8 +41,8 @@ std::vector<std::pair<std::string, std::string>> ranges_with(const Slices& slice
     if (slice == 0 || !slices[slice - 1]) ranges.emplace_back(keys::slice(slice), "");
     ranges.back().second = past(keys::slice(slice));
   }
-  for (const std::string_view prefix :
-       {kCrowdKeys, keys::kForgotten, keys::kHouseholds, keys::kRecords, keys::kStopList}) {
+  for (const std::string_view prefix : {kCrowdKeys, keys::kForgotten, keys::kHouseholds,
+                                        keys::kRecordLogs, keys::kRecords, keys::kStopList}) {
     ranges.emplace_back(prefix, past(prefix));
   }
   return ranges;
@@ -183,6 +184,7 @@ void Mover::hand_over(const Transfer& transfer) {
   kv::Operations upkeep;
   if (const Entry& came = found[0]; !came.value.empty()) kv::add_write(upkeep, came);
   if (const Entry& marked = found[1]; marked.value.empty()) kv::add_write(upkeep, marked);
+  kv::add_write(upkeep, {std::string(keys::kPacksIssued)});
   kv::Erase& dates = *upkeep.Add()->mutable_erase();
   dates.set_key(std::string(keys::kPackedUntil));
   dates.set_range_end(past(keys::kPackedUntil));

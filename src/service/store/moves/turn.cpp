@@ -22,12 +22,6 @@ std::string end_of_neighbors(const std::string& first, const std::string& last) 
 
 }  // namespace
 
-std::string past(std::string_view prefix) {
-  std::string end(prefix);
-  ++end.back();
-  return end;
-}
-
 GroupState GroupState::read(GroupLink& link, std::uint32_t group, std::size_t groups) {
   kv::Transaction reads;
   kv::add_get(*reads.mutable_success(), std::string(kDeedKey));

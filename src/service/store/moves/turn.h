@@ -3,20 +3,10 @@
 #include <functional>
 #include <span>
 
-#include "service/store/etcd/operations.h"
+#include "service/store/etcd/group_link.h"
 #include "service/store/slices/deed.h"
 
 namespace kvod::store {
-
-// How a mover reaches one group. A request may take effect late, twice or not at all, and either
-// call may throw. Neither request has conditions of its own.
-class GroupLink {
- public:
-  virtual ~GroupLink() = default;
-
-  virtual kv::TransactionResult commit(kv::Transaction& request) = 0;
-  virtual kv::TransactionResult look_up(kv::Transaction& reads) = 0;  // it may be behind
-};
 
 // What anybody can see of the moves in one group.
 struct GroupState {
@@ -65,8 +55,5 @@ class Turn {
   std::uint64_t writes_ = 0;
   std::string token_;
 };
-
-// The least key that comes after all that begin with `prefix`.
-std::string past(std::string_view prefix);
 
 }  // namespace kvod::store

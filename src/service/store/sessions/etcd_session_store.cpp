@@ -5,6 +5,7 @@
 #include "service/store/format/values.h"
 #include "service/store/sessions/dispatcher.h"
 #include "service/store/sessions/households.h"
+#include "service/store/sessions/save_request.h"
 
 namespace kvod::store {
 namespace {
@@ -22,8 +23,6 @@ Record read_or_new(Record (*decode)(std::string_view), const std::string& value)
   return value.empty() ? Record{} : decode(value);
 }
 
-constexpr BatchWriter::Kind kViewing{[](std::string_view value) { decode_viewing(value); },
-                                     overwrite};
 constexpr BatchWriter::Kind kRecord{[](std::string_view value) { decode_report(value); },
                                     overwrite};
 constexpr BatchWriter::Kind kHousehold{
@@ -53,6 +52,18 @@ BatchWriter::Bar if_forgotten(SubscriberId subscriber, Date began, BatchWriter::
 }
 
 }  // namespace
+
+constexpr BatchWriter::Kind kViewingValue{[](std::string_view value) { decode_viewing(value); },
+                                          overwrite};
+
+BatchWriter::Request request_for(const Save& save, std::function<Date()> date,
+                                 const std::function<void(Time, SaveOutcome)>& done) {
+  const auto apply = [save, date = std::move(date), done](ViewingRecord& record) {
+    return [done, outcome = record.save(save, date())](Time now) { done(now, outcome); };
+  };
+  const auto barred = [done](Time now) { done(now, SaveOutcome::kBarred); };
+  return {edit(decode_viewing, apply), if_forgotten(save.viewing.subscriber, save.began, barred)};
+}
 
 EtcdSessionStore::EtcdSessionStore(const StoreConfig& config, Post post, AnchorOf anchor_of,
                                    StopListFollower::Memory memory)
@@ -88,7 +99,7 @@ void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
   };
   dispatcher_->submit(slice_of(viewing.subscriber), Lane::kResumes,
                       {keys::of(viewing),
-                       kViewing,
+                       kViewingValue,
                        anchor_of(viewing),
                        {edit(decode_viewing, recall)},
                        Clock::now()});
@@ -97,18 +108,11 @@ void EtcdSessionStore::recall(Viewing viewing, std::uint8_t screen,
 void EtcdSessionStore::save(const Save& save, std::function<void(Time, SaveOutcome)> done) {
   const std::optional<PendingSaves::Done> answer = pending_saves_.add(save, std::move(done));
   if (!answer) return;
-  const auto apply = [this, save, answer](ViewingRecord& record) {
-    const Date date = clock_.date(Clock::now()).value_or(date_now());
-    return [answer, outcome = record.save(save, date)](Time now) { (*answer)(now, outcome); };
-  };
-  const auto barred = [answer](Time now) { (*answer)(now, SaveOutcome::kBarred); };
+  const auto date = [this] { return clock_.date(Clock::now()).value_or(date_now()); };
   const SubscriberId subscriber = save.viewing.subscriber;
   dispatcher_->submit(slice_of(subscriber), save.is_relayed ? Lane::kRelayed : Lane::kOwed,
-                      {keys::of(save.viewing),
-                       kViewing,
-                       anchor_of(save.viewing),
-                       {edit(decode_viewing, apply), if_forgotten(subscriber, save.began, barred)},
-                       Clock::now()});
+                      {keys::of(save.viewing), kViewingValue, anchor_of(save.viewing),
+                       request_for(save, date, *answer), Clock::now()});
 }
 
 void EtcdSessionStore::report(const SessionReport& report, std::function<void(Time)> done) {

@@ -153,7 +153,7 @@ void StopListFollower::give_back_lost_orders(Client& client, const std::string& 
     if (!can_be_merged(stored[key]) || !can_be_merged(value)) continue;
     const SubscriberId subscriber{keys::id_in(key)};
     const Orders orders = decode_orders(value);
-    const Date given = std::max(orders.decided, orders.forgotten.value_or(Date{}));
+    const Date given = std::max(orders.last_decided(), orders.forgotten.value_or(Date{}));
     if (!from_here[slice_of(subscriber)] || given >= lately) {
       merge_orders(client, subscriber, orders);
     }

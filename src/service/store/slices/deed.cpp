@@ -41,7 +41,9 @@ std::optional<int> named_slice(std::string_view text) {
 }  // namespace
 
 std::optional<int> slice_of_key(std::string_view key) {
-  if (skip(key, keys::kViewings)) return named_slice(key);
+  for (const std::string_view prefix : {keys::kViewings, keys::kLogHeads, keys::kLogPages}) {
+    if (skip(key, prefix)) return named_slice(key);
+  }
   const bool is_a_crowds = skip(key, kCrowdKeys);
   if (is_a_crowds) key = after_folder(key);
   if (skip(key, keys::kRecords)) {

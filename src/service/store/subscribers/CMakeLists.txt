@@ -1,1 +1,1 @@
-kvod_library(store_subscribers USES kvod_auth kvod_store_sessions)
+kvod_library(store_subscribers USES kvod_auth kvod_os kvod_store_sessions)

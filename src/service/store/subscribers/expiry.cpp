@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/os/entropy.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
 #include "service/store/sessions/households.h"
 #include "service/store/sessions/pack.h"
 #include "service/store/sessions/stored_orders.h"
+#include "service/store/subscribers/client_link.h"
+#include "service/store/subscribers/record_log.h"
 #include "service/store/subscribers/record_ranges.h"
 
 namespace kvod::store {
@@ -115,12 +118,25 @@ void expire_records(Client& client, Date began_before) {
 }
 
 void pack_records(Client& client, Retention keep, Date now) {
-  for (const std::string& folder : find_unpacked_hours(client, keep, now - kColdAfter)) {
+  const std::vector<std::string> folders = find_unpacked_hours(client, keep, now - kColdAfter);
+  if (folders.empty()) return;
+  YieldingLink link(client);
+  Issuer issuer(link, client.deed().value_or(decode_deed("", 0, 1)), now, os::fresh_seed());
+  for (const std::string& folder : folders) issuer.take_loose(folder);
+  issuer.finish();
+  for (const std::string& folder : folders) {
     raise_packed_until(client, folder, now);
-    tidy(client, keys_under(folder), [now](const std::string&, const std::string& value) {
-      return Bundle::Fate{value, decode_report(value).date() <= now};
+    tidy(client, keys_under(folder), [&](const std::string&, const std::string& value) {
+      const Bill bill = decode_bill(value);
+      return Bundle::Fate{value, bill.total().date() <= now && issuer.is_settled(bill)};
     });
   }
+}
+
+void expire_log(Client& client, int slice, Date began_before) {
+  if (!serves(client, keys::log_head(slice))) return;
+  YieldingLink link(client);
+  strike_from_log(link, slice, [=](const SessionName& name) { return name.began < began_before; });
 }
 
 void tidy_viewings(Client& client, int slice, Retention keep, Date now) {
@@ -185,6 +201,7 @@ void run_expiry(const StoreConfig& config, std::size_t self, const std::stop_tok
       const Date now = agree_on_date(client, members, self, date_now());
       if (now == Date{}) continue;
       expire_records(client, days_before(now, config.keep.records_days));
+      expire_log(client, slice, days_before(now, config.keep.records_days));
       tidy_viewings(client, slice, config.keep, now);
       pack_records(client, config.keep, now);
       if (self == 0) mark_old_values(client);

@@ -12,6 +12,8 @@ namespace kvod::store {
 inline constexpr std::chrono::hours kColdAfter{6};
 
 void expire_records(Client& client, Date began_before);  // by whole hours
+void expire_log(Client& client, int slice, Date began_before);
+// It issues them first: see record_log.h.
 void pack_records(Client& client, Retention keep, Date now);
 // Bookmarks stay when a position expires. One of unknown age counts from `now`.
 void tidy_viewings(Client& client, int slice, Retention keep, Date now);

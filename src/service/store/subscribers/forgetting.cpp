@@ -7,6 +7,8 @@
 #include "service/store/format/keys.h"
 #include "service/store/sessions/pack.h"
 #include "service/store/sessions/stored_orders.h"
+#include "service/store/subscribers/client_link.h"
+#include "service/store/subscribers/record_log.h"
 #include "service/store/subscribers/record_ranges.h"
 
 namespace kvod::store {
@@ -93,7 +95,13 @@ Forgotten erase_subscriber(Client& client, Retention keep, SubscriberId subscrib
         keys::subscriber_in(key) == subscriber && decode_report(value).name.began <= until;
     return goes ? Bundle::Fate{} : Bundle::Fate{value};
   };
-  return {erase_from(client, viewings, of_viewing), erase_from(client, records, of_record)};
+  const Forgotten erased{erase_from(client, viewings, of_viewing),
+                         erase_from(client, records, of_record)};
+  ClientLink link(client);
+  strike_from_log(link, slice_of(subscriber), [&](const SessionName& name) {
+    return name.subscriber == subscriber && name.began <= until;
+  });
+  return erased;
 }
 
 // A mark's value is the date at which it was carried out, or 1970.

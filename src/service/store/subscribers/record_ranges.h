@@ -12,6 +12,8 @@ std::vector<Json> find_record_ranges(Router& store, Retention keep, std::optiona
 // The folders of the hours that began before `until` and have a record that is not packed.
 std::vector<std::string> find_unpacked_hours(Client& client, Retention keep, Date until);
 
+std::vector<std::string> find_packed_hours(Client& client, Retention keep);
+
 // Must come before a record that ended at `date` is packed into that folder. It lets a reader of
 // later records pass over the hour.
 void raise_packed_until(Client& client, const std::string& folder, Date date);

@@ -7,8 +7,12 @@
 #include "protocol/auth/grant.h"
 #include "service/store/etcd/agreed_clock.h"
 #include "service/store/format/keys.h"
+#include "service/store/sessions/households.h"
 #include "service/store/sessions/pack.h"
+#include "service/store/sessions/save_request.h"
 #include "service/store/sessions/stored_orders.h"
+#include "service/store/subscribers/client_link.h"
+#include "service/store/subscribers/log_reader.h"
 #include "service/store/subscribers/record_ranges.h"
 #include "service/store/subscribers/whole_groups.h"
 
@@ -17,9 +21,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kPatience = 10s;
-// A session that nobody has reported for so long has died together with its node.
-constexpr auto kUnreported = 3 * SessionReport::kEvery;
+constexpr Duration kPatience = Subscribers::kPatience;
 constexpr auto kDatesApart = 250ms;  // as two machines reckon the members' clock
 // One connection would leave etcd idle while its last page is decoded and printed.
 constexpr std::size_t kReaders = 3;
@@ -27,7 +29,7 @@ constexpr std::size_t kReaders = 3;
 // Sessions are dated by it.
 Date agreed_date(const StoreConfig& config, OwnClock own_clock = OwnClock::kVotes) {
   if (const std::optional<Date> date = ask_date(config, kPatience, own_clock)) return *date;
-  throw Error("the store's members do not agree on the date, or do not answer");
+  throw Unanswered("the store's members do not agree on the date, or do not answer");
 }
 
 std::vector<SessionReport> records_in(const std::vector<Entry>& stored,
@@ -101,29 +103,64 @@ bool has_open_grant(Router& store, SubscriberId subscriber, const Title& edition
 
 }  // namespace
 
-Subscribers::Subscribers(const StoreConfig& config)
+Subscribers::Subscribers(const StoreConfig& config, const AgreedClock* clock, Duration patience)
     : config_(config),
-      store_(std::make_unique<Router>(config, kPatience, std::stop_token(),
+      clock_(clock),
+      store_(std::make_unique<Router>(config, patience, std::stop_token(),
                                       refuse_lost_groups(config))) {}
 
 Subscribers::~Subscribers() = default;
 
+Date Subscribers::date() const {
+  const auto known =
+      clock_ == nullptr ? std::nullopt : clock_->date(std::chrono::steady_clock::now());
+  return known ? *known : agreed_date(config_);
+}
+
 Subscribers::Account Subscribers::read(SubscriberId subscriber) {
   Account account;
-  account.blocked_since = orders_of(*store_, subscriber).blocked_since;
+  const Orders orders = orders_of(*store_, subscriber);
+  account.blocked_since = orders.blocked_since;
+  for (const auto& [film_id, refund] : orders.refunds) {
+    if (refund.stands) account.refunded[film_id] = refund.decided;
+  }
   const auto read_household = [&](Client& client) {
     return client.read(keys::household(subscriber));
   };
   if (const auto stored = store_->for_subscriber(subscriber, read_household)) {
     Household household = decode_household(stored->value);
-    household.expire(agreed_date(config_));
+    household.expire(date());
     std::erase_if(household.seats, std::mem_fn(&Household::Seat::is_stopped));
     account.playing = std::move(household.seats);
   }
-  for (const auto& [key, value] : viewings_of(*store_, subscriber)) {
-    account.viewings[TitleId{keys::id_in(key)}] = decode_viewing(value);
-  }
+  account.viewings = read_viewings(subscriber);
   return account;
+}
+
+std::map<TitleId, ViewingRecord> Subscribers::read_viewings(SubscriberId subscriber) {
+  std::map<TitleId, ViewingRecord> viewings;
+  for (const auto& [key, value] : viewings_of(*store_, subscriber)) {
+    viewings[TitleId{keys::id_in(key)}] = decode_viewing(value);
+  }
+  return viewings;
+}
+
+SaveOutcome Subscribers::save(const Save& save) {
+  std::optional<SaveOutcome> outcome;
+  const auto note = [&](Time, SaveOutcome how) { outcome = how; };
+  store_->for_subscriber(save.viewing.subscriber, [&](Client& client) {
+    const bool has_the_catalog = client.deed()->group == 0;
+    BatchWriter::Batch batch;
+    batch[keys::of(save.viewing)] = {
+        kViewingValue,
+        has_the_catalog ? keys::film(save.viewing.title) : std::string(keys::kWhole),
+        {request_for(save, [this] { return date(); }, note)}};
+    for (BatchWriter writer(client); !batch.empty();) {
+      for (const BatchWriter::Answer& answer : writer.commit(batch)) answer({});
+    }
+  });
+  if (!outcome) throw Unanswered("the store does not have this film's places now");
+  return *outcome;
 }
 
 bool Subscribers::anybody_has_place(TitleId film) {
@@ -145,7 +182,7 @@ bool Subscribers::anybody_has_place(TitleId film) {
 std::map<TitleId, SubscriberId> Subscribers::find_viewers(std::vector<const Title*> editions,
                                                           SubscriberId likely) {
   if (editions.empty()) return {};
-  const Date now = agreed_date(config_);
+  const Date now = date();
   // No grant is given or renewed for a retired edition.
   std::erase_if(editions, [now](const Title* edition) {
     return edition->retired && now >= Date(edition->retired_at) + auth::Grant::kLasts;
@@ -176,7 +213,7 @@ std::map<TitleId, SubscriberId> Subscribers::find_viewers(std::vector<const Titl
 std::optional<SubscriberId> Subscribers::find_viewer_among(const std::vector<ScreensGrant>& held,
                                                            const Title& edition) {
   if (held.empty()) return std::nullopt;
-  const Date now = agreed_date(config_);
+  const Date now = date();
   const auto found = std::ranges::find_if(held, [&](const ScreensGrant& one) {
     return is_open_for(edition, one.grant, now) &&
            has_open_grant(*store_, one.screen.first, edition, now, &one);
@@ -184,12 +221,38 @@ std::optional<SubscriberId> Subscribers::find_viewer_among(const std::vector<Scr
   return found == held.end() ? std::nullopt : std::optional(found->screen.first);
 }
 
-void Subscribers::block(SubscriberId subscriber) {
-  decide(config_, subscriber, true, agreed_date(config_));
+void Subscribers::block(SubscriberId subscriber) { decide(config_, subscriber, true, date()); }
+
+void Subscribers::unblock(SubscriberId subscriber) { decide(config_, subscriber, false, date()); }
+
+// An undoing is stored even where no refund is, since a backup or a node may yet bring one back.
+void Subscribers::refund(SubscriberId subscriber, const Title& film, bool stands) {
+  const auto decide_it = [&, now = date()](Orders& orders) {
+    if (!orders.refunds.contains(film.film_id) && orders.refunds.size() >= Orders::kMostRefunds) {
+      throw Error("a subscriber can have {} films refunded at most", Orders::kMostRefunds);
+    }
+    orders.decide_refund(film.film_id, stands, now);
+    for (const std::string& alias : film.aliases) {
+      if (orders.has_refunded(alias)) orders.decide_refund(alias, false, now);
+    }
+  };
+  store_->for_subscriber(subscriber,
+                         [&](Client& client) { change_orders(client, subscriber, decide_it); });
 }
 
-void Subscribers::unblock(SubscriberId subscriber) {
-  decide(config_, subscriber, false, agreed_date(config_));
+bool Subscribers::close_session(SubscriberId subscriber, std::uint64_t number) {
+  const std::string key = keys::household(subscriber);
+  return store_->for_subscriber(subscriber, [&](Client& client) {
+    while (const std::optional<Entry> stored = client.read(key)) {
+      const Household before = decode_household(stored->value);
+      Household after = before;
+      if (!after.close(number, date())) break;
+      if (after == before) return true;
+      client.commit(
+          {when({has_value(key, stored->value)}, write_household(subscriber, before, after))});
+    }
+    return false;
+  });
 }
 
 // The order ends each session that has begun, and bars what it still has on its way. So no session
@@ -199,9 +262,9 @@ Forgotten Subscribers::forget(SubscriberId subscriber) {
   Forgotten had{read(subscriber).viewings.size()};
   visit_all({subscriber}, [&](const SessionReport&) { ++had.records; });
   // Too early a date would stop no session, and too late a one would bar those that are to come.
-  const Date date = agreed_date(config_, OwnClock::kIgnored);
+  const Date now = agreed_date(config_, OwnClock::kIgnored);
   store_->for_subscriber(subscriber, [&](Client& client) {
-    merge_orders(client, subscriber, {.forgotten = date + kDatesApart});
+    merge_orders(client, subscriber, {.forgotten = now + kDatesApart});
   });
   std::this_thread::sleep_for(2 * kDatesApart);  // so that whatever begins after this is let be
   const Forgotten rest = store_->for_subscriber(subscriber, [&](Client& client) {
@@ -218,15 +281,24 @@ Forgotten Subscribers::forget(SubscriberId subscriber) {
 
 void Subscribers::visit_records(const Filter& filter,
                                 const std::function<void(const SessionReport&)>& visit) {
-  const Date now = agreed_date(config_);
+  const Date now = date();
   visit_all(filter, [&](SessionReport record) {
     if (record.name.began < days_before(now, config_.keep.records_days)) return;
-    if (record.end == SessionEnd::kNotYet) {
-      if (now < record.date() + kUnreported) return;
-      record.end = SessionEnd::kLost;
-    }
+    if (!is_finished(record, now)) return;
+    if (record.end == SessionEnd::kNotYet) record.end = SessionEnd::kLost;
     visit(record);
   });
+}
+
+IssuedRecords Subscribers::read_issued(std::string_view cursor, std::size_t limit) {
+  const InEverySlice in_every_slice = [this](const auto& work) {
+    store_->in_every_slice([&](Client& client, const Slices& slices) {
+      ClientLink link(client);
+      work(link, slices);
+    });
+  };
+  return store::read_issued(in_every_slice, cursor, limit,
+                            days_before(date(), config_.keep.records_days));
 }
 
 void Subscribers::visit_all(const Filter& filter,

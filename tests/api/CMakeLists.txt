@@ -1,5 +1,0 @@
-if(NOT KVOD_SANITIZE)
-  add_executable(api_node main.cpp)
-  target_link_libraries(api_node kvod_api)
-  set_target_properties(api_node PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-endif()
