@@ -161,6 +161,28 @@ TEST_P(HostSendingTest, APacketThatWaitsForArpKeepsItsOwnFilm) {
   EXPECT_TRUE(box.heard == expected);
 }
 
+// As in `kvod run`. The kernel would copy a loan by MSG_ZEROCOPY, and the lender would soon rest.
+TEST_F(HostTest, AllFilmIsLentWithinANetworkThatLiesOnTheLoopback) {
+  if (!is_inside()) return;
+  run("ip address add 10.8.0.1/16 dev lo && ip address add 10.9.0.1/32 dev lo");
+  EXPECT_FALSE(LoopbackNetwork::around(kHere.ip));
+  EXPECT_FALSE(LoopbackNetwork::around(0x0A090001));
+  const BlockPool pool(1 << 20, false);
+  Udp udp(loop, {.sends_to_many = true, .lends_from = &pool});
+  Udp box_udp(loop, {});
+  Port node(udp, {0x0A080002, 0});
+  Listener box(box_udp, {0x0A080003, 0});
+  const wire::BlockRef block = make_block(50'000);
+  for (std::size_t sent = 1; sent <= 100; ++sent) {
+    node.send(box.port.address(), wire::Train{block});
+    ASSERT_TRUE(comes_true([&] { return box.heard.size() == sent * block->count(); }));
+  }
+  EXPECT_EQ(udp.counters().datagrams_lent, box.heard.size());
+
+  node.send({kHere.ip + 1, 7000}, wire::Train{block});
+  EXPECT_GT(block.use_count(), 1) << "what waits for ARP is still held";
+}
+
 TEST_F(HostTest, ALentBlockIsLetGoOnceItHasLeftThoughOtherSendsFail) {
   if (!is_inside()) return;
   const BlockPool pool(1 << 20, false);

@@ -31,24 +31,39 @@ bool discard_news(const os::Descriptor& fd) {
   return any;
 }
 
-// One that has the very address comes before a loopback, which has every address of its subnet.
-std::vector<std::string> interfaces_with(std::uint32_t ip) {
+struct Assignment {
+  std::string interface;
+  std::uint32_t ip;
+  std::optional<LoopbackNetwork> loopback;
+};
+
+std::vector<Assignment> list_assignments() {
   ifaddrs* list = nullptr;
   if (getifaddrs(&list) != 0) return {};
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(list, freeifaddrs);
   const auto ip_of = [](const sockaddr* address) {
     return to_address(*reinterpret_cast<const sockaddr_in*>(address)).ip;
   };
-  std::vector<std::string> names;
-  std::vector<std::string> loopbacks;
+  std::vector<Assignment> all;
   for (const ifaddrs* entry = list; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
-    const std::uint32_t differing = ip_of(entry->ifa_addr) ^ ip;
-    if (differing == 0) {
-      names.emplace_back(entry->ifa_name);
-    } else if ((entry->ifa_flags & IFF_LOOPBACK) != 0 &&
-               (differing & ip_of(entry->ifa_netmask)) == 0) {
-      loopbacks.emplace_back(entry->ifa_name);
+    all.push_back({entry->ifa_name, ip_of(entry->ifa_addr)});
+    if ((entry->ifa_flags & IFF_LOOPBACK) != 0) {
+      all.back().loopback = {all.back().ip, ip_of(entry->ifa_netmask)};
+    }
+  }
+  return all;
+}
+
+// One that has the very address comes before a loopback, which has every address of its subnet.
+std::vector<std::string> interfaces_with(std::uint32_t ip) {
+  std::vector<std::string> names;
+  std::vector<std::string> loopbacks;
+  for (const Assignment& each : list_assignments()) {
+    if (each.ip == ip) {
+      names.push_back(each.interface);
+    } else if (each.loopback && each.loopback->contains(ip)) {
+      loopbacks.push_back(each.interface);
     }
   }
   names.insert(names.end(), loopbacks.begin(), loopbacks.end());
@@ -121,6 +136,13 @@ int Interfaces::index_toward(std::uint32_t source, std::uint32_t own_ip) {
   }
   if (index != kNone) toward_[key] = index;
   return index;
+}
+
+std::optional<LoopbackNetwork> LoopbackNetwork::around(std::uint32_t ip) {
+  for (const auto& [interface, own_ip, network] : list_assignments()) {
+    if (network && network->mask != ~0U && network->contains(ip)) return network;
+  }
+  return std::nullopt;
 }
 
 std::string interface_with(std::uint32_t ip) {

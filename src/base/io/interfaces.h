@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "base/io/loop.h"
@@ -10,6 +11,16 @@ namespace kvod::io {
 
 // The name of the interface that has this address. Empty if none has.
 std::string interface_with(std::uint32_t ip);
+
+// Addresses that are all this machine's own, since a loopback interface has their prefix.
+struct LoopbackNetwork {
+  std::uint32_t ip = 0;
+  std::uint32_t mask = 0;
+
+  // A lone address on a loopback does not count, since routers have those and send from them.
+  static std::optional<LoopbackNetwork> around(std::uint32_t ip);
+  bool contains(std::uint32_t other) const { return ((other ^ ip) & mask) == 0; }
+};
 
 // The machine's network interfaces, as they are now. One that is deleted and made again, as
 // `ifdown; ifup` does to a VLAN or a bond, has a new index and none of its old memberships.

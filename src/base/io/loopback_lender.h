@@ -10,7 +10,7 @@ namespace kvod::io {
 
 // Passes memory to a socket by reference, through a pipe, since loopback copies for MSG_ZEROCOPY.
 // The kernel never says when it has done with these pages. So only a BlockPool's may be lent, and
-// only from an address in 127.0.0.0/8, whose packets go straight to a socket of this machine.
+// only within a LoopbackNetwork or from there to a group, so that no packet waits for ARP.
 class LoopbackLender {
  public:
   // Takes hold of one message's bytes. False if the kernel will not, as some sandboxes forbid it.

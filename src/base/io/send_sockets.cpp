@@ -17,6 +17,7 @@ SendSockets::SendSockets(Lanes lanes, const UdpOptions& options)
       options_(options),
       network_lender_(address_, options) {
   if (!options.sends_to_many) return;
+  if (options.lends_from != nullptr) loopback_ = LoopbackNetwork::around(address_.ip);
   own_ = open_send_only(address_, options);
   steer(lanes_->front(), options);
 }
@@ -37,7 +38,8 @@ bool SendSockets::may_lend(const void* bytes) const {
 }
 
 bool SendSockets::lend(mmsghdr message, const wire::BlockRef& block) {
-  if (address_.ip >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) {
+  const Address to = to_address(*static_cast<const sockaddr_in*>(message.msg_hdr.msg_name));
+  if (!loopback_ || !(to.is_multicast() || loopback_->contains(to.ip))) {
     return network_lender_.send(message.msg_hdr, block, interface_);
   }
   message.msg_hdr.msg_iovlen = 0;

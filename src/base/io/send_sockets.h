@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/io/interfaces.h"
 #include "base/io/loopback_lender.h"
 #include "base/io/network_lender.h"
 #include "base/io/socket.h"
@@ -51,7 +52,8 @@ class SendSockets {
   UdpOptions options_;
   os::Descriptor own_;  // if it has none, it uses the port's first
   int interface_ = 0;
-  int interface_given_ = 0;  // to the socket
+  int interface_given_ = 0;                  // to the socket
+  std::optional<LoopbackNetwork> loopback_;  // in which the address lies
   LoopbackLender loopback_lender_;
   NetworkLender network_lender_;
   absl::flat_hash_set<std::uint32_t> unsegmented_;  // hosts and groups
