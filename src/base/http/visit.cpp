@@ -11,6 +11,8 @@ namespace asio = boost::asio;
 
 // For a handshake, a head or a stranger's answer, each as a whole.
 constexpr Duration kTimeForAStep = std::chrono::seconds(5);
+// Nodes ask the store's guards every 10 s, and keep the connection.
+constexpr Duration kTimeForAMembersHead = std::chrono::seconds(30);
 constexpr std::size_t kMaxHeadBytes = 8 << 10;
 
 }  // namespace
@@ -26,7 +28,7 @@ asio::awaitable<void> Visit::greet(asio::ssl::context& tls) {
 
 asio::awaitable<void> Visit::await_head() {
   input_.erase(0, std::exchange(taken_, 0));
-  close_after(kTimeForAStep);
+  close_after(is_member() ? kTimeForAMembersHead : kTimeForAStep);
   co_await asio::async_read_until(static_cast<Connection&>(*this),
                                   asio::dynamic_buffer(input_, kMaxHeadBytes), "\r\n\r\n",
                                   asio::use_awaitable);

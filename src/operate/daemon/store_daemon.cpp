@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "base/io/loop.h"
+#include "base/io/udp.h"
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/daemon.h"
 #include "service/store/catalog/silence_watch.h"
@@ -18,6 +19,7 @@ void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
   const store::StoreConfig config = cluster::store_config(cluster, node).of_group(node.group);
   const std::size_t place = cluster::place_in_group(cluster, node);
 
+  io::raise_file_limit();  // every node keeps a connection to the guard
   io::Loop loop;
   std::stop_source stop;
   const io::StopSignals signals(loop, [&](Time) { stop.request_stop(); });

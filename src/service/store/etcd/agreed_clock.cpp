@@ -19,10 +19,11 @@ Duration steady_now() { return std::chrono::steady_clock::now().time_since_epoch
 
 // The member read its clock between the question and the answer. What was known before stands if it
 // fits that, so a slow answer spoils nothing.
-void ask_offsets(Connection guard, std::optional<ClockOffset>& its_own,
-                 std::optional<ClockOffset>& remembered) {
+void ask_offsets(const StoreConfig& config, Address guard, const std::stop_token& stop,
+                 std::optional<ClockOffset>& its_own, std::optional<ClockOffset>& remembered) {
   const Duration asked = steady_now();
-  const Json answer = parse_answer(guard.get(AgreedClock::kPath, kTimeToTellDate));
+  const Json answer = parse_answer(
+      Connection::get_by_kept(config, guard, AgreedClock::kPath, kTimeToTellDate, stop));
   const Duration answered = steady_now();
   const auto update = [&](std::optional<ClockOffset>& known, const Json& told) {
     const std::chrono::milliseconds date(told.get<std::int64_t>());
@@ -94,7 +95,7 @@ void AgreedClock::keep_asking(const std::stop_token& stop, const StoreConfig& co
     for (std::size_t member = 0; member < members.size(); ++member) {
       try {
         const Address guard = guard_address(config.current().members[member]);
-        ask_offsets(Connection(config, guard, stop), members[member], remembered[member]);
+        ask_offsets(config, guard, stop, members[member], remembered[member]);
       } catch (const std::exception& error) {
         spdlog::debug("store: member {} does not tell the date: {}", member, error.what());
       }

@@ -147,6 +147,8 @@ class Connection::Channel {
   }
 
   bool is_open() const { return stream_.has_value(); }
+  const asio::ssl::context* tls() const { return tls_.get(); }
+  void heed(std::stop_token stop) { stop_ = std::move(stop); }
 
   void close() {
     stream_.reset();
@@ -215,6 +217,61 @@ class Connection::Channel {
   boost::beast::flat_buffer buffer_;
   std::stop_token stop_;
 };
+
+// The open channels that nobody is using.
+class Connection::Kept {
+ public:
+  // A channel holds its credentials, so no others come to have their address meanwhile.
+  using Key = std::tuple<const asio::ssl::context*, std::uint32_t, Address>;
+
+  // Null if there is none.
+  std::unique_ptr<Channel> take(const Key& key) {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(idle_,
+                  [now = Clock::now()](const auto& each) { return each.second.until < now; });
+    auto found = idle_.extract(key);
+    return found ? std::move(found.mapped().channel) : nullptr;
+  }
+
+  void put(const Key& key, std::unique_ptr<Channel> channel) {
+    const std::scoped_lock lock(mutex_);
+    idle_[key] = {std::move(channel), Clock::now() + kLongestIdle};
+  }
+
+ private:
+  static constexpr Duration kLongestIdle = std::chrono::seconds(20);  // a guard waits for 30
+
+  struct Idle {
+    std::unique_ptr<Channel> channel;
+    Time until;
+  };
+
+  std::mutex mutex_;
+  std::map<Key, Idle> idle_;
+};
+
+std::string Connection::get_by_kept(const StoreConfig& config, Address address,
+                                    std::string_view path, Duration deadline,
+                                    const std::stop_token& stop) {
+  static Kept& kept = *new Kept;  // never destroyed, as OpenSSL may have gone by then
+  const Time give_up = Clock::now() + deadline;
+  const auto ask = [&](std::unique_ptr<Channel> channel) {
+    channel->heed(stop);
+    std::string answer = channel->exchange(http::verb::get, path, {}, give_up - Clock::now());
+    const Kept::Key key{channel->tls(), config.source_ip, address};
+    if (channel->is_open()) kept.put(key, std::move(channel));
+    return answer;
+  };
+  if (auto channel = kept.take({tls_for(config).get(), config.source_ip, address})) {
+    try {
+      return ask(std::move(channel));
+    } catch (const Unanswered&) {
+      // The peer may have closed it, or have been restarted.
+      if (stop.stop_requested() || Clock::now() >= give_up) throw;
+    }
+  }
+  return ask(std::make_unique<Channel>(config, address, stop));
+}
 
 Connection::Connection(const StoreConfig& config, Address address, std::stop_token stop)
     : channel_(std::make_unique<Channel>(config, address, std::move(stop))) {}

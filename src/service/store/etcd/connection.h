@@ -32,6 +32,11 @@ class Connection {
   // A gRPC call. A connection that is used for these is used for nothing else.
   std::string call(std::string_view method, std::string_view message, Duration deadline);
 
+  // A GET for those who ask now and then. A handshake costs both ends many times what the answer
+  // does, so the process keeps one such connection to each address, and its threads take turns.
+  static std::string get_by_kept(const StoreConfig& config, Address address, std::string_view path,
+                                 Duration deadline, const std::stop_token& stop);
+
   // While it is, the same process answers.
   bool is_open() const;
 
@@ -42,6 +47,8 @@ class Connection {
 
  private:
   class Channel;
+  class Kept;
+
   std::unique_ptr<Channel> channel_;
 };
 

@@ -28,11 +28,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GuardReport, data, waits_for, lo
 
 std::string GuardReport::to_json() const { return Json(*this).dump(); }
 
-// The connection is not kept, since each holds one of the guard's few threads.
 GuardReport ask_guard(const StoreConfig& config, Address member, Duration deadline,
                       const std::stop_token& stop) {
-  Connection guard(config, guard_address(member), stop);
-  return parse_answer(guard.get(GuardReport::kPath, deadline)).get<GuardReport>();
+  return parse_answer(Connection::get_by_kept(config, guard_address(member), GuardReport::kPath,
+                                              deadline, stop))
+      .get<GuardReport>();
 }
 
 void raise_doubt(const StoreConfig& config, Address member, const std::stop_token& stop) {
