@@ -5,6 +5,8 @@
 #include <array>
 #include <filesystem>
 #include <optional>
+#include <utility>
+#include <vector>
 
 namespace kvod::os {
 namespace {
@@ -25,22 +27,41 @@ void ThreadClocks::find_threads() {
   std::error_code out_of_descriptors;
   for (const auto& thread :
        std::filesystem::directory_iterator("/proc/self/task", out_of_descriptors)) {
-    const auto [file, is_new] = files_.try_emplace(thread.path().filename());
+    const auto [known, is_new] = threads_.try_emplace(thread.path().filename());
     if (!is_new) continue;
-    file->second = Descriptor(open((thread.path() / "schedstat").c_str(), O_RDONLY | O_CLOEXEC));
+    known->second.file =
+        Descriptor(open((thread.path() / "schedstat").c_str(), O_RDONLY | O_CLOEXEC));
   }
 }
 
-std::map<std::string, ThreadTimes> ThreadClocks::read(Time now) {
-  if (now >= find_at_) {
+std::map<std::string, ThreadTimes> ThreadClocks::read(Time now) { return read(now, Which::kAll); }
+
+std::map<std::string, ThreadTimes> ThreadClocks::read_awake(Time now) {
+  return read(now, Which::kAwake);
+}
+
+std::map<std::string, ThreadTimes> ThreadClocks::read(Time now, Which which) {
+  const bool finds = now >= find_at_;
+  if (finds) {
     find_threads();
     find_at_ = now + std::chrono::seconds(1);
   }
   std::map<std::string, ThreadTimes> all;
-  for (const auto& [id, file] : files_) {
-    if (const std::optional<ThreadTimes> times = read_times(file)) all[id] = *times;
+  std::vector<std::string> ended;
+  for (auto& [id, thread] : threads_) {
+    const auto is_left_out = [&] { return which == Which::kAwake && thread.sleeps; };
+    if (!finds && is_left_out()) continue;
+    const std::optional<ThreadTimes> times = read_times(thread.file);
+    if (!times) {
+      ended.push_back(id);
+      continue;
+    }
+    if (finds) {
+      thread.sleeps = std::exchange(thread.ran_when_found, times->running) == times->running;
+    }
+    if (!is_left_out()) all[id] = *times;
   }
-  std::erase_if(files_, [&all](const auto& each) { return !all.contains(each.first); });
+  for (const std::string& id : ended) threads_.erase(id);
   return all;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <string>
 
@@ -19,11 +20,22 @@ class ThreadClocks {
  public:
   // Of each of this process's threads so far, by its id. Empty if the kernel does not say.
   std::map<std::string, ThreadTimes> read(Time now);
+  // Most of a server's threads sleep for hours. This leaves out those that slept through the last
+  // second, and notices one that wakes as it does a new one.
+  std::map<std::string, ThreadTimes> read_awake(Time now);
 
  private:
-  void find_threads();
+  struct Thread {
+    Descriptor file;
+    Duration ran_when_found = Duration::min();
+    bool sleeps = false;
+  };
+  enum class Which : std::uint8_t { kAll, kAwake };
 
-  std::map<std::string, Descriptor> files_;
+  void find_threads();
+  std::map<std::string, ThreadTimes> read(Time now, Which which);
+
+  std::map<std::string, Thread> threads_;
   Time find_at_ = Time::min();
 };
 

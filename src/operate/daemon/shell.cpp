@@ -6,6 +6,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "base/io/huge_heap.h"
 #include "base/os/entropy.h"
 #include "base/os/resources.h"
 #include "operate/daemon/admin_server.h"
@@ -30,6 +31,8 @@ constexpr double kKbpsPerReader = 16e6;
 constexpr double kKbpsWorthAPool = 1e5;
 // A server has a block to send about every millisecond, and its film is not needed so promptly.
 constexpr Duration kServerNapsLonger = 4ms;
+// A node that sends fewer would gain nothing for the memory that huge pages keep.
+constexpr double kStreamsWorthHugePages = 100;
 // An access node takes in gigabits, and a stock kernel lets one socket hold a single block.
 constexpr int kAccessLanes = io::kControlLanes + 31;  // a prime spreads titles whatever their ids
 
@@ -131,8 +134,8 @@ void Shell::run(Service& service) {
   tick.set(started_);
   os::ThreadClocks clocks;
   io::Timer weigh(loop_, [&](Time now) {
-    service.note_strain(now,
-                        strain_.read(now, clocks.read(now), os::allowed_cores(), cores_.share()));
+    service.note_strain(
+        now, strain_.read(now, clocks.read_awake(now), os::allowed_cores(), cores_.share()));
     weigh.set(now + kWeighEvery);
   });
   weigh.set(started_);
@@ -195,6 +198,7 @@ void Shell::close_seconds(Service& service, Time now) {
   const auto& bytes = seconds.back().payload_bytes;
   streams_sent_ =
       std::reduce(bytes.begin(), bytes.end()) / bytes_per_s(cluster.budgets.bitrate_kbps);
+  if (streams_sent_ >= kStreamsWorthHugePages) io::use_huge_pages_for_heap();
   const std::vector<Seconds> merge_times = service.take_merge_times();
   merging_ += std::reduce(merge_times.begin(), merge_times.end());
 
