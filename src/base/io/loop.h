@@ -72,7 +72,7 @@ class Loop {
   std::atomic<bool> stopping_ = false;
   std::mutex mutex_;
   std::vector<Task> posted_;   // under mutex_
-  std::vector<Entry> timers_;  // a binary heap, soonest first
+  std::vector<Entry> timers_;  // a heap, soonest first
   // Where each timer is in the heap, by its number. Kept in the timers, every step of a sift would
   // miss the cache.
   std::vector<std::uint32_t> places_;

@@ -126,6 +126,12 @@ void Port::State::offer_repeat(Time now, const ParcelRef& repeat, const ParcelRe
   timer.set(std::max(timer.when(), std::min(may_sleep_until_, entered + kSilence)));
 }
 
+void Port::State::prefetch_for_repeat() const {
+  kvod::prefetch(&timer, sizeof timer);
+  kvod::prefetch(&prompt_until, sizeof prompt_until);
+  kvod::prefetch(&may_sleep_until_, sizeof may_sleep_until_ + sizeof repeats_);
+}
+
 void Port::State::hand_over_repeats(Time now) {
   for (const auto& [entered, beacon, group] : repeats_) {
     for (const wire::Arrival& arrival :

@@ -149,6 +149,7 @@ void Udp::State::read_group(Time now, Group& group) {
 }
 
 void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcels) {
+  constexpr std::size_t kFetchedAhead = 8;  // of the thousands of boxes that hear a beacon
   for (const ParcelRef& parcel : parcels) {
     const ByteView first = parcel->datagram(0);
     const bool beacon = parcel->count() == 1 && wire::kind_of(first) == wire::Kind::kBeacon;
@@ -159,7 +160,12 @@ void Udp::State::offer(Time now, Group& group, std::span<const ParcelRef> parcel
     const bool shared = !group.sharers.empty() && wire::kind_of(first) == wire::Kind::kMedia;
     if (shared) group.sharers.front()->offer(now, parcel, group.address);
     if (shared && group.sharers.size() == group.members.size()) continue;
+    auto ahead = group.members.begin();
+    for (std::size_t i = 0; repeat && i < std::min(kFetchedAhead, group.members.size()); ++i) {
+      (*ahead++)->prefetch_for_repeat();
+    }
     for (Port::State* port : group.members) {
+      if (repeat && ahead != group.members.end()) (*ahead++)->prefetch_for_repeat();
       if (shared && port->shares_film) continue;
       repeat ? port->offer_repeat(now, parcel, group.last_beacon, group.address)
              : port->offer(now, parcel, group.address);

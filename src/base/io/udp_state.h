@@ -85,6 +85,7 @@ class Port::State {
   void offer(Time now, const ParcelRef& parcel, std::optional<Address> group = {});
   void offer(Time now, const Haul& haul, std::optional<Address> group = {});
   void offer_repeat(Time now, const ParcelRef& repeat, const ParcelRef& beacon, Address group);
+  void prefetch_for_repeat() const;
   void deliver_due(Time now) { arriving_.release_due(now); }
   void refresh();
 

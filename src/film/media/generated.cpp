@@ -32,6 +32,7 @@ std::size_t bytes_before(const CatalogSpec& spec, Rate rate, std::int64_t block)
 constexpr double kBusyBlock = 1.45;
 constexpr double kQuietBlock = 0.4;
 std::size_t borrowed_before(const CatalogSpec& spec, const Title& title, std::int64_t block) {
+  if (spec.borrow == 0) return 0;
   constexpr std::uint64_t kRepaidBy = 18;
   constexpr std::uint64_t kPeriod = 23;
   const auto place = static_cast<double>((raw(title.id) % kPeriod + block) % kPeriod);
