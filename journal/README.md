@@ -204,6 +204,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 
 ## The operator's tools
 
+- [Restarting every role](restarting-every-role.md)
 - [An API for the back office](an-api-for-the-back-office.md)
 - [A cursor over records](a-cursor-over-records.md)
 - [One listener, and a gateway's health](one-listener.md)

@@ -1,11 +1,13 @@
 """A cluster whose nodes the test switches on and off."""
 
 import base64
+import contextlib
 import json
 import os
 import shutil
 import signal
 import subprocess
+import threading
 
 from film_checks import make_small_film
 from harness import Cluster, wait_until
@@ -35,6 +37,23 @@ class Machines(Cluster):
             os.killpg(self.running[node].pid, signal.SIGKILL)
         for node in nodes:
             self.running.pop(node).wait()
+
+    @contextlib.contextmanager
+    def supervised(self, but=()):
+        """As under systemd, a node that exits is started again after a second."""
+        def watch():
+            while not over.wait(1):
+                self.switch_on(*(node for node, process in self.running.items()
+                                 if process.poll() is not None and node not in but))
+
+        over = threading.Event()
+        watcher = threading.Thread(target=watch)
+        watcher.start()
+        try:
+            yield
+        finally:
+            over.set()
+            watcher.join()
 
     def empty_the_store(self):
         self.switch_off(*MEMBERS)

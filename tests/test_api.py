@@ -255,6 +255,21 @@ def test_a_job_says_that_its_node_was_killed_and_can_be_given_again(cluster, api
     assert api.ingest("again.mp4")["state"] == "done"
 
 
+def test_a_drain_waits_for_an_ingest_and_takes_no_other(cluster, api, inbox):
+    make_small_film(inbox / "last.mp4", 2)
+    cluster.wait_until_healthy()
+    with frozen(cluster, "server"):
+        job = api.ask("POST", "/v1/ingests", body={"path": "last.mp4"})
+        refusal = cluster.kvod("drain", "api:0", "--force", "--timeout-s", 0, expect=1).stderr
+    assert "api:0 still has work" in refusal
+    assert api.send("GET", "/health")[0] == 503
+    assert api.send("POST", "/v1/ingests", body={"path": "last.mp4"})[0] == 503
+    before = cluster.pid("api:0")
+    cluster.kvod("drain", "api:0", "--restart")
+    assert cluster.pid("api:0") != before
+    assert api.wait_until_ready().await_ingest(job)["state"] == "done"
+
+
 def test_a_key_is_kept_only_as_a_hash_and_can_be_revoked(cluster, api):
     key = add_key(cluster, "guide", "catalog")
     wait_until(lambda: api.send("GET", "/v1/titles", key=key)[0] == 200)

@@ -3,11 +3,9 @@
 import json
 import os
 import shutil
-import signal
 import subprocess
 import threading
 import tomllib
-from pathlib import Path
 
 from film_checks import make_small_film
 from harness import Cluster, kvod, wait_until, write_cluster_file
@@ -36,12 +34,8 @@ class Viewer:
 
 
 def restart_one_at_a_time(cluster):
-    cluster.kvod("drain", "--all", "--restart", "--timeout-s", 60)
-    for node in "store:0", "store:1", "store:2":
-        old = cluster.pid(node)
-        cluster.signal(node, signal.SIGTERM)
-        wait_until(lambda: not Path(f"/proc/{old}").exists())
-        cluster.wait_until_healthy()
+    rolled = cluster.json("drain", "--all", "--restart", "--timeout-s", 60)
+    assert rolled["passed_over"] == ["gateway:0"], "its player would have been cut off"
 
 
 def test_both_keys_change_with_nobody_thrown_out(tmp_path):

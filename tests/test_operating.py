@@ -63,16 +63,13 @@ def start_evening(cluster, folder, duration_s):
 
 def test_a_rolling_restart_under_load_stalls_nobody(cluster, tmp_path):
     boxes = start_evening(cluster, tmp_path, duration_s=75)
-    before = {node["node"]: node.get("incarnation") for node in cluster.json("status")["nodes"]}
+    before = {node["node"]: cluster.pid(node["node"]) for node in cluster.json("status")["nodes"]}
 
     restarted = [node["node"] for node in cluster.json("drain", "--all", "--restart")["nodes"]]
-    assert restarted == ["server:0", "server:1", "server:2", "access:0", "access:1"]
-    assert all(cluster.status(node)["incarnation"] != before[node] for node in restarted)
-    for member in "store:0", "store:1", "store:2":
-        old = cluster.pid(member)
-        cluster.signal(member, signal.SIGTERM)
-        wait_until(lambda: not Path(f"/proc/{old}").exists())
-        cluster.wait_until_healthy()
+    assert restarted[:8] == ["store:0", "store:1", "store:2", "server:0", "server:1", "server:2",
+                             "access:0", "access:1"]
+    assert sorted(restarted) == sorted(before)
+    assert all(cluster.pid(node) != before[node] for node in restarted)
     assert boxes.poll() is None, "the viewers left before the restart was over"
 
     assert boxes.wait(300) == 0

@@ -133,6 +133,29 @@ def test_an_install_gives_its_user_the_state_folder_that_the_doctor_checks(contr
         assert state.is_dir() and state.stat().st_mode & 0o777 == 0o750
 
 
+def test_an_upgrade_stops_and_restarts_no_node(root, control, tmp_path):
+    """It runs the scripts that dpkg would, and reads the rule as needrestart does."""
+    for command in "adduser", "chown", "systemctl":
+        (tmp_path / command).write_text(f'#!/bin/sh\necho {command} "$@"\n')
+        (tmp_path / command).chmod(0o755)
+    environment = {"DPKG_ROOT": tmp_path, "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    (tmp_path / "run/systemd/system").mkdir(parents=True)
+
+    def asked_of_systemd(script, action):
+        # Only a real install may set this machine's kernel parameters.
+        text = (control / script).read_text().replace("/lib/systemd/systemd-sysctl", "true")
+        said = output_of("bash", "-c", text, script, action, env=environment, text=True)
+        return re.findall("^systemctl (.*)", said, re.M)
+
+    assert asked_of_systemd("prerm", "remove") == ["stop kvod-*@*.service"]
+    assert [asked_of_systemd(*step) for step in (
+        ("prerm", "upgrade"), ("postrm", "upgrade"), ("postinst", "configure"))] == [
+            [], [], ["daemon-reload"]]
+    rules = 'do $ARGV[0]; print $nrconf{override_rc}{$_} for grep "kvod-store\\@0.service" =~ $_, '
+    assert output_of("perl", "-e", rules + "keys %{$nrconf{override_rc}}",
+                     root / "etc/needrestart/conf.d/kvod.conf") == b"0"
+
+
 def test_a_purge_leaves_no_unit_to_start_at_the_next_boot(control, tmp_path):
     wants = tmp_path / "etc/systemd/system/multi-user.target.wants"
     wants.mkdir(parents=True)

@@ -60,8 +60,6 @@ class Operator(Vandal):
     def restart_in_turn(self) -> None:
         """As the manual says. Nothing has failed, so nothing is excused."""
         self.cluster.kvod("drain", "--all", "--restart")
-        for node in STORES:
-            self.restart(node)
 
     def upgrade(self, node: str) -> None:
         """As the manual says: drained, stopped, and started again by its supervisor."""

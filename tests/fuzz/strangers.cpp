@@ -52,6 +52,7 @@ std::string converse(gateway::Protocol serve, const std::string& input) {
   static const cluster::Node node;
   static const gateway::CurrentKeys keys(cluster, {}, {});
   gateway::Incidents incidents;
+  cluster::DrainSwitch drain;
   gateway::Library library;
   gateway::Lobby lobby(1);
   gateway::Rack rack(cluster, 0, incidents);
@@ -76,6 +77,7 @@ std::string converse(gateway::Protocol serve, const std::string& input) {
                                    passes,
                                    lobby,
                                    incidents,
+                                   drain,
                                    context.get_executor(),
                                    context.get_executor(),
                                    context.get_executor()};

@@ -56,6 +56,7 @@ asio::awaitable<void> accept(tcp::acceptor acceptor, Address address,
       carry_on(strand, begin(converse, std::move(socket), peer.address().to_v4().to_uint()));
       continue;
     } catch (const boost::system::system_error& error) {
+      if (error.code() == asio::error::invalid_argument) co_return;  // it has been shut down
       why = error.code().message();
     } catch (const std::exception& error) {
       why = error.what();

@@ -15,6 +15,7 @@ using Conversation =
 // Every TCP port of kvod listens by this. It holds a conversation with each peer, on a strand of
 // its own, for as long as `threads` run. No failure ends it, of a conversation or of the kernel.
 // Returns the listening socket, which `threads` own. Throws Error if it cannot listen.
+// Once that socket is shut down, the kernel refuses newcomers, and the conversations go on.
 int listen(const boost::asio::any_io_executor& threads, Address address, Conversation converse);
 
 // Runs one conversation, or a later part of one, and logs how it failed.

@@ -70,12 +70,18 @@ std::unique_ptr<boost::asio::ssl::context> certificate_of(const cluster::Node& n
   return tls::load_certificate(node.certificate, node.private_key);
 }
 
-void open_ports(const Services& services) {
+void serve_until_stopped(io::Loop& loop, const Services& services) {
+  io::Timer logger(loop, [&](Time now) {
+    services.incidents.log_news();
+    logger.set(now + kLogEvery);
+  });
+  logger.set(io::Loop::now());
   const cluster::Node& node = services.node;
-  listen(node.address, rtsp::serve, services);
-  listen(node.second_address(), web::serve, services);
+  const int rtsp_port = listen(node.address, rtsp::serve, services);
+  const int web_port = listen(node.second_address(), web::serve, services);
   spdlog::info("RTSP at {}, web site at {}", node.address.to_string(),
                node.second_address().to_string());
+  services.drain.serve(loop, {rtsp_port, web_port});
 }
 
 }  // namespace
@@ -87,6 +93,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   std::signal(SIGPIPE, SIG_IGN);
 
   Incidents incidents;
+  cluster::DrainSwitch drain;
   Lobby lobby(lobby_room());
   Library library;
   hls::Cache cache(kSpareCacheBytes);
@@ -123,6 +130,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
       passes,
       lobby,
       incidents,
+      drain,
       connections.get_executor(),
       errands.get_executor(),
       encoders.get_executor(),
@@ -131,10 +139,10 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
       [&] { return store_watch.date(io::Loop::now()); },
       [&] { return hub_watch.hub_serves(); }};
   const absl::Cleanup end_connections = [&] {
-    for (Workers* workers : {&connections, &errands, &encoders, &store_reader, &guide})
-      workers->halt();
-    for (Workers* workers : {&guide, &store_reader, &encoders, &errands, &connections})
-      workers->shutdown();
+    std::array all{&connections, &errands, &encoders, &store_reader, &guide};
+    for (Workers* workers : all) workers->halt();
+    std::ranges::reverse(all);
+    for (Workers* workers : all) workers->shutdown();
   };
 
   store_watch.connect(keys.store_config());
@@ -147,11 +155,6 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   });
   key_reader.set(io::Loop::now());
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
-  io::Timer logger(loop, [&](Time now) {
-    incidents.log_news();
-    logger.set(now + kLogEvery);
-  });
-  logger.set(io::Loop::now());
   StrainGauge strain{.link = "/sys/class/net/" + io::interface_with(node.address.ip)};
   io::Timer sampler(loop, [&](Time now) {
     strain.tell(now, rack, cache, encoders);
@@ -161,8 +164,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
   sampler.set(io::Loop::now());
 
   const std::jthread hub_watcher(watch_hub, std::ref(hub_watch), std::cref(services));
-  open_ports(services);
-  loop.run();
+  serve_until_stopped(loop, services);
   rack.shut_down();
 }
 

@@ -4,8 +4,8 @@
 
 namespace kvod::gateway {
 
-void listen(Address address, Protocol serve, const Services& services) {
-  net::listen(services.threads, address, [serve, &services](auto socket, Lobby::Host host) {
+int listen(Address address, Protocol serve, const Services& services) {
+  return net::listen(services.threads, address, [serve, &services](auto socket, Lobby::Host host) {
     return serve(Channel::open(std::move(socket), host, services.lobby, services.incidents),
                  services);
   });

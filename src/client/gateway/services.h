@@ -10,6 +10,7 @@
 #include "client/gateway/incidents.h"
 #include "client/gateway/library.h"
 #include "operate/cluster/cluster.h"
+#include "operate/cluster/drain_switch.h"
 #include "protocol/auth/token.h"
 
 namespace boost::asio::ssl {
@@ -45,6 +46,7 @@ struct Services {
   rtsp::PassBook& passes;
   Lobby& lobby;
   Incidents& incidents;
+  cluster::DrainSwitch& drain;
   boost::asio::any_io_executor threads;
   boost::asio::any_io_executor errands;      // for work that blocks, on a thread of its own
   boost::asio::any_io_executor encoders;     // for work that takes a processor for long
@@ -55,6 +57,7 @@ struct Services {
 
   // Null if it can serve a new player, room aside.
   const char* why_unhealthy() const {
+    if (drain.is_draining()) return "draining";
     if (!library.is_loaded()) return "waiting for the store";
     return hub_serves() ? nullptr : "no access node would take its players";
   }

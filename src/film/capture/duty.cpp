@@ -31,6 +31,13 @@ bool needs_its_feed(const Order& order, Date now) {
          now < after(date_of_ms(order.until_ms()), order.stopped() ? kListenLate : kListenInDoubt);
 }
 
+bool needs_cover(const Order& order, std::uint32_t recorder, Date now) {
+  constexpr Seconds kTimeToRestart = 30;
+  const Stage stage = stage_of(order, now);
+  return names(order, recorder) && stage != Stage::kRecorded && stage != Stage::kMissed &&
+         stage != Stage::kCalledOff && now >= after(date_of_ms(order.from_ms()), -kTimeToRestart);
+}
+
 bool needs_a_vigil(const Order& order, std::uint32_t recorder, Date own_date) {
   return names(order, recorder) && needs_a_take(order, recorder, own_date, false) &&
          needs_its_feed(order, own_date);

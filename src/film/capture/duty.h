@@ -15,6 +15,8 @@ bool names(const Order& order, std::uint32_t recorder);
 // order says that it has nothing left.
 bool needs_a_take(const Order& order, std::uint32_t recorder, Date now, bool has_heard);
 bool needs_its_feed(const Order& order, Date now);
+// Whether a restart of `recorder` that began now would leave the order to its twin.
+bool needs_cover(const Order& order, std::uint32_t recorder, Date now);
 // Whether `recorder` listens to it while it has only its own clock's date.
 bool needs_a_vigil(const Order& order, std::uint32_t recorder, Date own_date);
 

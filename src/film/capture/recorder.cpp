@@ -482,6 +482,20 @@ void Recorder::change(std::uint64_t id, const std::function<void(Job&)>& how) {
   if (const auto found = jobs_.find(id); found != jobs_.end()) how(found->second);
 }
 
+std::optional<std::vector<Cover>> Recorder::covers() const {
+  const std::scoped_lock lock(mutex_);
+  const std::optional<Date> now = site_.agreed_date();
+  if (!has_read_orders_ || !now) return std::nullopt;
+  std::vector<Cover> covers;
+  for (const std::uint64_t id : near_) {
+    const Job& job = jobs_.at(id);
+    if (!needs_cover(job.order, site_.recorder, *now)) continue;
+    if (job.take && job.take->figures().is_whole) continue;
+    covers.push_back(job.take ? job.take->cover() : Cover{id, job.order.name()});
+  }
+  return covers;
+}
+
 Recorder::Status Recorder::status() const {
   const std::scoped_lock lock(mutex_);
   Status status{.has_read_orders = has_read_orders_};
@@ -500,8 +514,7 @@ Recorder::Status Recorder::status() const {
     }
     return status;
   }
-  const Date now = site_.date();
-  for (const std::uint64_t id : near_) {
+  for (const Date now = site_.date(); const std::uint64_t id : near_) {
     const Job& job = jobs_.at(id);
     const std::string& name = job.order.name();
     if (job.take) {

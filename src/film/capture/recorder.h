@@ -23,7 +23,9 @@ class Recorder {
 
   explicit Recorder(Site site);
 
-  Status status() const;  // from any thread
+  Status status() const;  // from any thread, like the next
+  // One for each order that its restart would concern. Empty without the orders and the date.
+  std::optional<std::vector<Cover>> covers() const;
 
  private:
   // What the catalog has been told of a live edition.

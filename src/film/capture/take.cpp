@@ -200,7 +200,10 @@ void Take::pass(Moment now, Wants& wants) {
   wants.stored_until = heard_until(timeline_of(report_.order), block + 1, trail_->live());
   note_whether_it_holds_more(cutter_.next_picture().has_value());
   TakeReport::Hearing& hearing = report_.hearing;
-  if (heard_of(own.cursor) == Heard::kAll) {
+  const bool is_whole = heard_of(own.cursor) == Heard::kAll;
+  hearing.whole_since =
+      is_whole && !is_recalled ? std::optional(hearing.whole_since.value_or(block)) : std::nullopt;
+  if (is_whole) {
     hearing.whole_until = block + 1;
     hearing.has_joined |= !is_recalled;
   }

@@ -58,12 +58,21 @@ TakeReport::Figures TakeDriver::figures() const {
 
 Troubles TakeDriver::troubles() const {
   const std::scoped_lock lock(mutex_);
+  return report_.troubles_at(site_.date(), intake());
+}
+
+Cover TakeDriver::cover() const {
+  const std::scoped_lock lock(mutex_);
+  return report_.cover_at(site_.date(), intake());
+}
+
+TakeReport::Intake TakeDriver::intake() const {
   TakeReport::Intake intake{.why_unspooled = spool_->failure()};
   if (listener_) {
     intake.last_picture = listener_->last_picture();
     intake.losses = listener_->losses();
   }
-  return report_.troubles_at(site_.date(), intake);
+  return intake;
 }
 
 void TakeDriver::compare_notes() {

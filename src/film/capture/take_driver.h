@@ -30,6 +30,7 @@ class TakeDriver {
   void amend(const Order& order, const ServerAddresses& servers);
   TakeReport::Figures figures() const;
   Troubles troubles() const;
+  Cover cover() const;
 
  private:
   Moment now() const { return {std::chrono::steady_clock::now(), site_.date()}; }
@@ -39,6 +40,7 @@ class TakeDriver {
   void switch_the_listener();
   void recall(const std::stop_token& stop);
   void replace(Steward::Absentee absentee, const std::stop_token& stop);
+  TakeReport::Intake intake() const;  // under the lock
   void compare_notes();
 
   const Site& site_;

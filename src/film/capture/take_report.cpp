@@ -11,6 +11,11 @@ namespace {
 constexpr Seconds kWorthTelling = 3;
 constexpr Seconds kLongestJoin = 10;  // in which a sound feed has a key frame
 
+Date silent_since(const TakeReport& report, const TakeReport::Intake& intake) {
+  return std::max({report.began, date_of_ms(report.order.from_ms()),
+                   intake.last_picture.value_or(report.began)});
+}
+
 // A recorder can stand in for its twin only while it has the whole of the blocks that are stored.
 std::optional<Trouble> trouble_of_hearing(const TakeReport& report, const std::string& losses) {
   const Order& order = report.order;
@@ -62,8 +67,7 @@ Troubles TakeReport::troubles_at(Date now, const Intake& intake) const {
   }
   if (!names(order, recorder)) return troubles;  // it only stores its backlog
   const std::string& losses = intake.losses;
-  const Date heard =
-      std::max({began, date_of_ms(order.from_ms()), intake.last_picture.value_or(began)});
+  const Date heard = silent_since(*this, intake);
   if (now > after(heard, kWorthTelling) && now < date_of_ms(order.until_ms())) {
     troubles.push_back(
         {"feed_missing", fmt::format("it has had no picture of \"{}\" for {:.0f} s{}", name,
@@ -95,6 +99,23 @@ Troubles TakeReport::troubles_at(Date now, const Intake& intake) const {
                         fmt::format("it has the backlog of \"{}\" only in memory: {}", name, why)});
   }
   return troubles;
+}
+
+Cover TakeReport::cover_at(Date now, const Intake& intake) const {
+  constexpr Seconds kLongestHush = 1;
+  constexpr Seconds kShortestRun = 2;
+  Cover cover{.order = order.id(), .name = order.name(), .passed = counted.account.passed};
+  if (!failure.empty() || !intake.why_unspooled.empty()) return cover;
+  if (now > after(silent_since(*this, intake), kLongestJoin)) cover.feed = Cover::Feed::kDead;
+  if (!order.has_format() || !hearing.whole_since || !intake.last_picture) return cover;
+  const Timeline timeline = timeline_of(order);
+  const Seconds run = timeline.start_of(counted.blocks) - timeline.start_of(*hearing.whole_since);
+  if (run >= kShortestRun && now <= after(*intake.last_picture, kLongestHush) &&
+      !figures_at(now).is_late()) {
+    cover.feed = Cover::Feed::kWhole;
+    cover.whole_since = *hearing.whole_since;
+  }
+  return cover;
 }
 
 bool TakeReport::is_joining_at(BlockIndex block) const {

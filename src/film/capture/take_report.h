@@ -2,6 +2,7 @@
 
 #include "base/core/trouble.h"
 #include "film/capture/accounts.h"
+#include "film/capture/hand_over.h"
 
 namespace kvod::capture {
 
@@ -26,6 +27,7 @@ struct TakeReport {
   struct Hearing {
     bool has_joined = false;  // it has heard one whole since it began, and not just recalled it
     std::optional<BlockIndex> whole_until;  // the end of the last one that it had whole
+    std::optional<BlockIndex> whole_since;  // of its unbroken run of those, if the latest is one
     std::optional<int> silent_track;        // in the latest one, like the next
     std::optional<std::string> unrecorded_sound;
   };
@@ -38,6 +40,7 @@ struct TakeReport {
 
   Figures figures_at(Date now) const;
   Troubles troubles_at(Date now, const Intake& intake) const;
+  Cover cover_at(Date now, const Intake& intake) const;
   bool is_joining_at(BlockIndex block) const;
 
   std::uint32_t recorder = 0;

@@ -29,30 +29,41 @@ void follow_keys(const std::stop_token& stop, const store::StoreConfig& config, 
 }
 
 // Anybody may read them, so they name no address or path.
-Json describe_troubles(const Gate& gate, const Backend& backend, const std::string& fingerprint) {
+Json describe_troubles(const Gate& gate, const Backend& backend, const std::string& fingerprint,
+                       const nlohmann::json& drain) {
   Json troubles = Json::array();
   if (!gate.knows_keys(io::Loop::now())) {
     troubles.push_back({{"kind", "store_unreachable"},
                         {"sentence", "cannot reach the store, so it takes no key"},
                         {"fault", true}});
   }
-  return {{"troubles", troubles},
-          {"has_catalog", backend.has_directory()},
-          {"version", KVOD_VERSION},
-          {"key_fingerprint", fingerprint}};
+  const char* why = drain["draining"]                               ? "draining"
+                    : !backend.has_directory() || !troubles.empty() ? "waiting for the store"
+                                                                    : nullptr;
+  Json status{{"troubles", troubles},
+              {"healthy", why == nullptr},
+              {"trouble", why == nullptr ? Json() : why},
+              {"has_catalog", backend.has_directory()},
+              {"version", KVOD_VERSION},
+              {"key_fingerprint", fingerprint}};
+  status.update(Json(drain));
+  return status;
 }
 
-Handlers route_the_node(const Gate& gate, Backend& backend) {
+Handlers route_the_node(const Gate& gate, Backend& backend, IngestJobs& jobs,
+                        const cluster::DrainSwitch& drain) {
   const std::string fingerprint = auth::fingerprint(cluster::load_keys(backend.cluster()));
-  const auto check_health = [&backend](const Call&) {
+  const auto check_health = [&backend, &drain](const Call&) {
+    if (drain.is_draining()) throw Problem(Status::kUnavailable, "draining");
     backend.date();
     if (!backend.has_directory()) throw Problem(Status::kUnavailable, "waiting for the store");
     return Answer{.body = {{"healthy", true}}};
   };
   return {{"checkHealth", check_health},
           {"showTroubles",
-           [&gate, &backend, fingerprint](const Call&) {
-             return Answer{.body = describe_troubles(gate, backend, fingerprint)};
+           [&, fingerprint](const Call&) {
+             return Answer{.body = describe_troubles(gate, backend, fingerprint,
+                                                     drain.status(jobs.has_unfinished()))};
            }},
           {"showStatus", [&backend](const Call&) {
              return Answer{.body = upkeep::survey_with_titles(backend.cluster())};
@@ -77,8 +88,13 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
         stop);
   });
 
-  Handlers handlers = route_the_node(gate, backend);
+  cluster::DrainSwitch drain;
+  Handlers handlers = route_the_node(gate, backend, jobs, drain);
   handlers.merge(route_ingests(jobs));
+  handlers.at("startIngest") = [&drain, start = handlers.at("startIngest")](const Call& call) {
+    if (drain.is_draining()) throw Problem(Status::kUnavailable, "this node is draining");
+    return start(call);
+  };
   for (const Routes& routes :
        {route_titles(), route_subscribers(), route_places(), route_records()}) {
     for (const auto& [operation, route] : routes) {
@@ -86,9 +102,9 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
     }
   }
   const Service service(gate, std::move(handlers));
-  const Port port(node, service);
+  const Port port(node, service, cluster::load_keys(cluster), drain);
   spdlog::info("the API is at {}", node.address.to_string());
-  loop.run();
+  drain.serve(loop, {port.socket()});
 }
 
 }  // namespace kvod::api

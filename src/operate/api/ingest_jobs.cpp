@@ -70,6 +70,11 @@ Json IngestJobs::start(const Fields& fields) {
   return job.describe();
 }
 
+bool IngestJobs::has_unfinished() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(workers_, [](const Worker& worker) { return !worker.is_done; });
+}
+
 Json IngestJobs::find(const std::string& id) {
   const std::optional<store::Entry> stored = backend_.borrow_clients()->plain.read(key_of(id));
   if (!stored) throw Problem(Status::kNotFound, "no ingest of the last week has this id");

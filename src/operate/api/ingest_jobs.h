@@ -25,6 +25,8 @@ class IngestJobs {
   Json start(const Fields& fields);
   Json find(const std::string& id);
 
+  bool has_unfinished();
+
  private:
   struct Worker {
     std::atomic<bool> is_done = false;

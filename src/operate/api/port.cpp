@@ -54,12 +54,14 @@ Answer refusal_of(const boost::system::error_code& failure) {
 
 }  // namespace
 
-Port::Port(const cluster::Node& node, const Service& service)
-    : node_(node), service_(service), lobby_(kMostIdleConnections) {
+Port::Port(const cluster::Node& node, const Service& service, const auth::Keys& keys,
+           cluster::DrainSwitch& drain)
+    : node_(node), service_(service), keys_(keys), drain_(drain), lobby_(kMostIdleConnections) {
   if (!node.certificate.empty()) tls_ = tls::load_certificate(node.certificate, node.private_key);
-  net::listen(waiting_.get_executor(), node.address, [this](auto socket, net::Lobby::Host host) {
-    return serve(std::make_shared<net::Connection>(std::move(socket), host, lobby_));
-  });
+  socket_ = net::listen(
+      waiting_.get_executor(), node.address, [this](auto socket, net::Lobby::Host host) {
+        return serve(std::make_shared<net::Connection>(std::move(socket), host, lobby_));
+      });
   waiter_ = std::jthread([this] { waiting_.run(); });
 }
 
@@ -82,9 +84,14 @@ asio::awaitable<void> Port::serve(std::shared_ptr<net::Connection> connection) {
       co_await send(*connection, refusal, false);
     }
     if (failure) co_return;
+    const cluster::DrainSwitch::Call call = drain_.begin_call();
+    if (asked.method() == http::verb::post && cluster::DrainSwitch::is_an_order(asked.target())) {
+      const Answer outcome = obey(asked.target(), asked[cluster::DrainSwitch::kProofHeader]);
+      co_return co_await send(*connection, outcome, false);
+    }
     const web::Exposure exposure = web::exposure_of(asked, web::last_hop_of(*connection), node_);
     // The answer to a HEAD may have no body, so its refusal must not be taken for the next answer.
-    keep_alive = asked.keep_alive() && asked.method() != http::verb::head;
+    keep_alive = asked.keep_alive() && asked.method() != http::verb::head && !drain_.is_draining();
     Request request{std::string(asked.method_string()), std::string(asked.target()),
                     std::string(asked[http::field::authorization]), std::move(asked.body()),
                     exposure == web::Exposure::kNone};
@@ -92,6 +99,11 @@ asio::awaitable<void> Port::serve(std::shared_ptr<net::Connection> connection) {
     co_await send(*connection, answered, keep_alive);
     connection->close_after(kTimeToAsk);
   }
+}
+
+Answer Port::obey(std::string_view order, std::string_view proof) {
+  if (drain_.obey(keys_, order, proof)) return {.body = Json::object()};
+  return Answer::of({Status::kForbidden, "this needs the cluster's key: use kvod drain"});
 }
 
 // A connection that is owed the outcome of a call is not turned out for a stranger's.

@@ -8,6 +8,7 @@
 #include "base/net/connection.h"
 #include "operate/api/service.h"
 #include "operate/cluster/cluster.h"
+#include "operate/cluster/drain_switch.h"
 
 namespace kvod::api {
 
@@ -18,16 +19,23 @@ class Port {
   static constexpr std::size_t kHandlers = 16;
 
   // Throws Error if it cannot listen, or the node's certificate will not do.
-  Port(const cluster::Node& node, const Service& service);
+  Port(const cluster::Node& node, const Service& service, const auth::Keys& keys,
+       cluster::DrainSwitch& drain);
   Port(const Port&) = delete;
   ~Port();
 
+  int socket() const { return socket_; }  // at which it listens
+
  private:
   boost::asio::awaitable<void> serve(std::shared_ptr<net::Connection> connection);
+  Answer obey(std::string_view order, std::string_view proof);
   boost::asio::awaitable<Answer> answer(net::Connection& connection, Request request);
 
   const cluster::Node& node_;
   const Service& service_;
+  const auth::Keys keys_;
+  cluster::DrainSwitch& drain_;
+  int socket_ = -1;
   std::unique_ptr<boost::asio::ssl::context> tls_;
   net::Lobby lobby_;
   int calls_ = 0;  // waiting or under way

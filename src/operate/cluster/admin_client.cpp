@@ -8,6 +8,7 @@
 #include "base/core/error.h"
 #include "base/http/client.h"
 #include "base/os/descriptor.h"
+#include "operate/cluster/drain_switch.h"
 #include "service/store/etcd/health.h"
 
 namespace kvod::cluster {
@@ -33,17 +34,31 @@ nlohmann::json answer_of(const Node& node, const httplib::Result& result) {
   return body;
 }
 
+nlohmann::json give_order(const Node& node, const KeyRing& secret, const std::string& path) {
+  const std::string proof =
+      DrainSwitch::prove(secret, ask_troubles(node).value("challenge", ""), path);
+  httplib::Client client("http://" + node.health_address().to_string());
+  return answer_of(
+      node, impatient(client).Post(path, {{DrainSwitch::kProofHeader, proof}}, "", "text/plain"));
+}
+
 }  // namespace
+
+bool is_public(const Node& node) {
+  return node.name.role == Role::kGateway || node.name.role == Role::kApi;
+}
 
 nlohmann::json AdminClient::get(const Node& node, const std::string& path,
                                 const Query& query) const {
-  const auto client = http::make_client(node.second_address(), secret_);
+  if (is_public(node) && path == "/status") return ask_troubles(node);
+  const auto client = http::make_client(node.health_address(), secret_);
   return answer_of(node, impatient(*client).Get(path, query, httplib::Headers()));
 }
 
 nlohmann::json AdminClient::post(const Node& node, const std::string& path,
                                  const Query& query) const {
-  const auto client = http::make_client(node.second_address(), secret_);
+  if (is_public(node)) return give_order(node, secret_, path);
+  const auto client = http::make_client(node.health_address(), secret_);
   const std::string target = query.empty() ? path : httplib::append_query_params(path, query);
   return answer_of(node, impatient(*client).Post(target, "", "application/json"));
 }

@@ -9,7 +9,11 @@
 
 namespace kvod::cluster {
 
-// Asks a server's or access node's administration port. Each call blocks for a few seconds at
+// Gateways and API nodes are. They have no port for administration.
+bool is_public(const Node& node);
+
+// Asks a node's administration port. A public node answers only /status and
+// the orders of a DrainSwitch. Each call blocks for a few seconds at
 // most, and throws Error, naming the node, unless the answer is a success.
 class AdminClient {
  public:

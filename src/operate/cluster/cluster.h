@@ -62,7 +62,9 @@ struct Node {
     return {address.ip, static_cast<std::uint16_t>(address.port + 1)};
   }
   // Where it answers /health.
-  Address health_address() const { return name.role == Role::kApi ? address : second_address(); }
+  Address health_address() const {
+    return facts_of(name.role).ports == 1 ? address : second_address();
+  }
   std::filesystem::path folder;   // absolute; all that the node keeps on disk
   std::string hub;                // of an access node or gateway: its boxes reach only that hub
   std::string site;               // the nodes of one may fail together; may be empty

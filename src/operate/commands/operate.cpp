@@ -122,16 +122,16 @@ void add_drain(CLI::App& app) {
       ->check(CLI::Range(0.0, 1e6));
   CLI::App& which = *command.app->add_option_group("Which nodes")->require_option(1);
   which.add_option("node", *names,
-                   "Such as server:0, access:1, site:north or hub:east; one after another");
+                   "Such as server:0, gateway:1, site:north or hub:east; one after another");
   which.add_flag("--all")
-      ->description("Every server and access node: a rolling restart")
+      ->description("Every node of every role: a rolling restart")
       ->needs(restart);
   command.app->callback([=] {
     const cluster::Cluster cluster = command.load_cluster();
     std::vector<Drainee> drainees;
     for (const std::string& name : *names) drainees.push_back(Drainee::parse(cluster, name));
     if (names->empty()) {
-      for (const cluster::Node& node : cluster.streaming_nodes()) {
+      for (const cluster::Node& node : upkeep::order_of_restarts(cluster)) {
         drainees.push_back({.nodes = {node}});
       }
     }
@@ -149,6 +149,7 @@ void add_drain(CLI::App& app) {
       std::fflush(stdout);
     };
     Json done = Json::array();
+    Json passed_over = Json::array();
     for (const Drainee& each : drainees) {
       if (*undo) {
         for (const cluster::Node& node : each.nodes) {
@@ -162,6 +163,11 @@ void add_drain(CLI::App& app) {
               say(fmt::format("{}: {} films are still to be copied", name, films));
             }));
         say(name + " is no longer needed. Stop it, and take its line out of the cluster file");
+      } else if (names->empty() && !options->force &&
+                 upkeep::strands_players(cluster, each.nodes.front())) {
+        const std::string name = each.nodes.front().name.to_string();
+        passed_over.push_back(name);
+        say(name + " is not restarted: it is the only gateway, so its players would be cut off");
       } else {
         for (const Json& outcome : each.drain(cluster, *into, *options)) {
           done.push_back(outcome);
@@ -171,7 +177,7 @@ void add_drain(CLI::App& app) {
         }
       }
     }
-    command.conclude({{"nodes", done}}, "");
+    command.conclude({{"nodes", done}, {"passed_over", passed_over}}, "");
   });
 }
 

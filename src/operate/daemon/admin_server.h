@@ -20,7 +20,7 @@ class AdminServer {
   struct Subject {
     io::Loop& loop;
     std::function<Json(Time)> status;
-    // A recorder has neither, and only tells its status or stops.
+    // A recorder or a relay has neither, and only tells its status or stops.
     const Directory* directory = nullptr;
     Service* service = nullptr;
   };

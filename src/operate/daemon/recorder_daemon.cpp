@@ -81,6 +81,7 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
   };
   const auto status = [&](Time now) -> Json {
     const capture::Recorder::Status own = recorder.status();
+    const auto covers = recorder.covers();
     rusage used{};
     getrusage(RUSAGE_SELF, &used);
     return {{"node", node.name.to_string()},
@@ -93,6 +94,7 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
             {"cpu_s", 1.0 * std::clock() / CLOCKS_PER_SEC},
             {"peak_memory_bytes", used.ru_maxrss * 1024},
             {"recorders_counted_on", own.counted_on},
+            {"covers", covers ? Json(*covers) : Json()},
             {"recordings", describe_recordings(own)}};
   };
 

@@ -2,6 +2,7 @@
 
 #include "base/io/udp.h"
 #include "operate/cluster/credentials.h"
+#include "operate/daemon/admin_server.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/network_troubles.h"
 #include "operate/daemon/trouble_log.h"
@@ -39,6 +40,18 @@ void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
   });
   look.set(Time());
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
+  const auto status = [&, started = io::Loop::now()](Time now) -> Json {
+    constexpr Duration kTimeToBeJoined = std::chrono::seconds(3);  // members take about a second
+    const bool is_joined = now > started + kTimeToBeJoined;
+    return {{"node", name.to_string()},
+            {"role", cluster::facts_of(name.role).name},
+            {"version", KVOD_VERSION},
+            {"healthy", is_joined},
+            {"trouble", is_joined ? Json() : Json("its members are still joining")},
+            {"troubles", network.troubles()},
+            {"uptime_s", to_seconds(now - started)}};
+  };
+  const AdminServer admin(cluster.node(name).address, cluster::load_keys(cluster), {loop, status});
   loop.run();
 }
 

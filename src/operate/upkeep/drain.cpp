@@ -3,10 +3,8 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <set>
-#include <thread>
 
 #include "base/core/inventory.h"
-#include "base/core/trouble.h"
 #include "base/io/loop.h"
 #include "film/capture/orders.h"
 #include "film/capture/steward.h"
@@ -14,6 +12,8 @@
 #include "film/recording/switchboard.h"
 #include "operate/cluster/admin_client.h"
 #include "operate/cluster/credentials.h"
+#include "operate/upkeep/drain_roles.h"
+#include "operate/upkeep/drain_steps.h"
 #include "operate/upkeep/site_loss.h"
 #include "operate/upkeep/survey.h"
 #include "service/store/catalog/catalog.h"
@@ -26,86 +26,20 @@ using cluster::Node;
 using cluster::Role;
 
 constexpr std::string_view kRemovalClaim = "\tremoval";  // no title has such a name
-constexpr std::string_view kDrainClaim = "\tdrain";
-constexpr Duration kPollEvery = std::chrono::milliseconds(200);
 constexpr Duration kReadCatalogEvery = std::chrono::seconds(2);
-
-bool comes_true(const std::function<bool()>& done, Seconds patience, Duration every = kPollEvery) {
-  const Time give_up = io::Loop::now() + to_duration(patience);
-  while (!done()) {
-    if (io::Loop::now() > give_up) return false;
-    std::this_thread::sleep_for(every);
-  }
-  return true;
-}
-
-void await(const std::function<bool()>& done, Seconds patience, const std::string& failure,
-           Duration every = kPollEvery) {
-  if (!comes_true(done, patience, every)) throw Error("after {} s, {}", patience, failure);
-}
-
-std::size_t links_of(const Json& status) {
-  return status.value("nodes_up", 0) + status.value("servers_up", 0);
-}
-
-const Node& streaming_node(const cluster::Cluster& cluster, cluster::NodeName name) {
-  const Node& node = cluster.node(name);
-  if (name.role != Role::kServer && name.role != Role::kAccess) {
-    throw UsageError("only servers and access nodes can be drained, not {}", name.to_string());
-  }
-  return node;
-}
 
 bool is_leaving(const Directory& directory, ServerId server) {
   const auto told = directory.inventories.find(server);
   return told != directory.inventories.end() && told->second->leaving;
 }
 
-// Boxes reach only the access nodes of their own hub.
-std::vector<Node> peers_of(const cluster::Cluster& cluster, const Node& node) {
-  std::vector<Node> peers = cluster.all(node.name.role);
-  std::erase_if(peers,
-                [&](const Node& peer) { return peer.name == node.name || peer.hub != node.hub; });
-  return peers;
-}
-
-std::vector<Json> ask_status(const cluster::AdminClient& admin, const std::vector<Node>& nodes) {
-  return ask_all(nodes, [&](const Node& node) { return admin.get(node, "/status"); });
-}
-
-// A lost film, a low bit rate and a plant with no multicast are no one node's faults.
-std::optional<std::string> own_fault(const Json& status) {
-  for (const Json& trouble : status["troubles"]) {
-    if (trouble["fault"] && trouble["kind"] != "film_lost" &&
-        trouble["kind"] != "bitrate_too_low" && trouble["kind"] != "boxes_unshared") {
-      return trouble["sentence"].get<std::string>();
-    }
-  }
-  return std::nullopt;
-}
-
-// A fault is given time to clear, since it outlasts its cause, such as the last node's restart.
 void require_sound_peers(const cluster::AdminClient& admin, const std::vector<Node>& peers,
                          const Node& node) {
-  const std::string name = node.name.to_string();
   if (peers.empty()) {
-    throw Error("{} has no peer{} to take its work; --force goes ahead", name,
+    throw Error("{} has no peer{} to take its work; --force goes ahead", node.name.to_string(),
                 node.hub.empty() ? "" : fmt::format(" in hub \"{}\"", node.hub));
   }
-  const Time give_up = io::Loop::now() + kTroubleLingers + std::chrono::seconds(2);
-  for (bool sound = false; !sound;) {
-    sound = true;
-    for (const Json& peer : ask_status(admin, peers)) {
-      const std::optional<std::string> why =
-          peer["healthy"] ? own_fault(peer) : peer["trouble"].get<std::string>();
-      if (why && (!peer["healthy"] || io::Loop::now() > give_up)) {
-        throw Error("{} is not healthy ({}), so {} is not drained; --force goes ahead",
-                    peer["node"].get<std::string>(), *why, name);
-      }
-      sound &= !why;
-    }
-    if (!sound) std::this_thread::sleep_for(kPollEvery);
-  }
+  require_sound(admin, peers, node);
 }
 
 // Admission keeps that room, but a budget may have been lowered since. Starts count as reserved, so
@@ -258,14 +192,6 @@ std::vector<Node> peers_counted_on(const cluster::Cluster& cluster, const Node& 
   return peers;
 }
 
-// It lasts from the look at the peers until the nodes say that they are draining, so that the next
-// drain sees that.
-void await_turn(std::optional<store::Claim>& turn, const cluster::Cluster& cluster,
-                Seconds patience) {
-  await([&] { return turn.emplace(cluster::store_config(cluster), kDrainClaim).is_ours(); },
-        patience, "another drain has not yet begun");
-}
-
 // Returns an outcome for each node.
 Json drain_together(const cluster::AdminClient& admin, const std::vector<Node>& nodes,
                     const std::string& name, const DrainOptions& options,
@@ -284,22 +210,9 @@ Json drain_together(const cluster::AdminClient& admin, const std::vector<Node>& 
   for (const Node& node : nodes) {
     await([&] { return admin.get(node, "/status")["drained"].get<bool>(); }, options.patience,
           fmt::format("{} still has work; it goes on draining", node.name.to_string()));
-    outcomes.push_back({{"node", node.name.to_string()},
-                        {"drained_s", to_seconds(io::Loop::now() - start)},
-                        {"restarted", options.restart}});
+    outcomes.push_back(outcome_of(node, start, options));
   }
-  if (!options.restart) return outcomes;
-
-  for (const Node& node : nodes) admin.post(node, "/stop");
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    // The old process says that it is draining, so only the new one can be healthy.
-    await(
-        [&] {
-          return cluster::is_healthy(nodes[i]) &&
-                 links_of(admin.get(nodes[i], "/status")) >= links_of(before[i]);
-        },
-        options.patience, fmt::format("{} has stopped and is not back", nodes[i].name.to_string()));
-  }
+  if (options.restart) restart(admin, nodes, before, options);
   return outcomes;
 }
 
@@ -352,7 +265,13 @@ std::vector<Node> nodes_of_hub(const cluster::Cluster& cluster, const std::strin
 }
 
 Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainOptions& options) {
-  const Node& node = streaming_node(cluster, name);
+  const Node& node = cluster.node(name);
+  if (name.role == Role::kStore) return drain_member(cluster, node, options);
+  if (name.role == Role::kRecorder) return drain_recorder(cluster, node, options);
+  if (name.role == Role::kRelay) return drain_relay(cluster, node, options);
+  if (name.role != Role::kServer && name.role != Role::kAccess) {
+    return drain_front(cluster, node, options);
+  }
   const cluster::AdminClient admin(cluster::load_keys(cluster));
   std::optional<store::Claim> turn;
   if (!options.force) {
@@ -369,6 +288,18 @@ Json drain(const cluster::Cluster& cluster, cluster::NodeName name, const DrainO
     }
   }
   return drain_together(admin, {node}, name.to_string(), options, turn).front();
+}
+
+// Gateways come last, since one may wait long for its players.
+std::vector<Node> order_of_restarts(const cluster::Cluster& cluster) {
+  const auto rank = [](const Node& node) {
+    const Role role = node.name.role;
+    const int stage = role == Role::kStore ? 0 : role == Role::kGateway ? 2 : 1;
+    return std::tuple(stage, role, node.group, node.hub, node.name.id);
+  };
+  std::vector<Node> nodes = cluster.nodes;
+  std::ranges::sort(nodes, {}, rank);
+  return nodes;
 }
 
 // One that is down has no work to hand over.
@@ -476,7 +407,10 @@ Json remove_server(const cluster::Cluster& cluster, cluster::NodeName name,
 }
 
 Json undrain(const cluster::Cluster& cluster, cluster::NodeName name, Seconds patience) {
-  const Node& node = streaming_node(cluster, name);
+  const Node& node = cluster.node(name);
+  if (name.role == Role::kStore || name.role == Role::kRecorder || name.role == Role::kRelay) {
+    throw UsageError("a drain leaves nothing to undo at {}", name.to_string());
+  }
   cluster::AdminClient(cluster::load_keys(cluster)).post(node, "/undrain");
   await([&] { return cluster::is_healthy(node); }, patience,
         fmt::format("{} no longer drains, but is not healthy", name.to_string()));

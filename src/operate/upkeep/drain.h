@@ -15,12 +15,18 @@ struct DrainOptions {
   Seconds patience = 300;  // for each of those steps
 };
 
-// Has a server or an access node hand all its work to its peers, and returns {node, drained_s,
-// restarted}. Throws Error if that is unsafe or time runs out; a node with work is never stopped.
+// Has a node of any role hand all its work to its peers, and returns {node, drained_s, restarted}.
+// Throws Error if that is unsafe or time runs out. A node with work is never stopped, but for a
+// gateway by force.
 nlohmann::json drain(const cluster::Cluster& cluster, cluster::NodeName name,
                      const DrainOptions& options);
 
-// The same for all of a site's servers and access nodes at once, if the site could be lost. It
+// Every node, as a rolling restart takes them: role by role, and in each hub by hub.
+std::vector<cluster::Node> order_of_restarts(const cluster::Cluster& cluster);
+// Whether it is the only gateway and has players. They could only be cut off.
+bool strands_players(const cluster::Cluster& cluster, const cluster::Node& node);
+
+// As `drain`, for all of a site's servers and access nodes at once, if the site could be lost. It
 // returns a list.
 nlohmann::json drain_site(const cluster::Cluster& cluster, const std::string& site,
                           const DrainOptions& options);

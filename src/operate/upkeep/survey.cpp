@@ -105,15 +105,11 @@ Json of_this_release(Json answer) {
   return answer;
 }
 
-// These have no port for administration.
-bool is_public(const Node& node) {
-  return node.name.role == Role::kGateway || node.name.role == Role::kApi;
-}
-
 // A gateway's /health fails with its hub too, but the hub's own nodes are to be blamed for that.
 Json status_of_public(const Node& node) {
   if (!cluster::ask_health(node).has_value()) throw Error("does not answer");
   const Json answer = of_this_release(cluster::ask_troubles(node));
+  if (answer.value("draining", false)) throw Error("draining");
   if (!answer.value("has_catalog", true)) throw Error("waiting for the store");
   return judged({{"healthy", true}, {"troubles", answer["troubles"]}});
 }
@@ -298,7 +294,7 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
     if (node.name.role == Role::kStore) {
       return judged(status_of(cluster, groups[node.group].members, node));
     }
-    if (!is_public(node)) {
+    if (!cluster::is_public(node)) {
       return judged(of_this_release(admin.get(node, "/status", {{"screens", "1"}})));
     }
     return status_of_public(node);
@@ -404,7 +400,7 @@ KeyCensus take_key_census(const cluster::Cluster& cluster) {
   keys.cluster.previous.reset();
   std::set<std::string> renewed = answering_to(keys);
   std::vector<Node> public_nodes;
-  std::ranges::copy_if(cluster.nodes, std::back_inserter(public_nodes), is_public);
+  std::ranges::copy_if(cluster.nodes, std::back_inserter(public_nodes), cluster::is_public);
   for (const Json& node : ask_all(public_nodes, cluster::ask_troubles)) {
     if (node.contains("troubles")) running.insert(node["node"].get<std::string>());
     if (node.value("key_fingerprint", "") == auth::fingerprint(keys)) {

@@ -76,6 +76,11 @@ bool is_direct(const RequestHead& request, LastHop hop, const cluster::Node& gat
          !request["User-Agent"].starts_with("Mozilla/");
 }
 
+bool may_be_balanced(const RequestHead& request, const cluster::Node& gateway) {
+  const auto header = [&](const char* name) { return std::string(request[name]); };
+  return !gateway.public_url.empty() || net::was_forwarded(request.version() < 11, header);
+}
+
 // Whoever sends false headers misleads only himself, since no answer with a URL may be cached.
 std::string site_of(const RequestHead& request, LastHop hop, const cluster::Node& gateway) {
   if (!gateway.public_url.empty()) return gateway.public_url;

@@ -27,6 +27,9 @@ Exposure exposure_of(const RequestHead& request, LastHop hop, const cluster::Nod
 // Both keep a connection after its player has gone.
 bool is_direct(const RequestHead& request, LastHop hop, const cluster::Node& gateway);
 
+// Whether the player's next try may lead to another gateway.
+bool may_be_balanced(const RequestHead& request, const cluster::Node& gateway);
+
 // The gateway's URL as the request's player knows it, with no slash at its end.
 std::string site_of(const RequestHead& request, LastHop hop, const cluster::Node& gateway);
 

@@ -14,6 +14,7 @@ std::string metrics(const Services& services) {
       {{"role", "gateway"},
        {"node", services.node.name.to_string()},
        {"healthy", services.why_unhealthy() == nullptr},
+       {"draining", services.drain.is_draining()},
        {"cpu_s", static_cast<double>(std::clock()) / CLOCKS_PER_SEC},
        {"troubles", services.troubles()},
        {"events", services.incidents.totals()},

@@ -17,6 +17,7 @@
 #include "client/gateway/pass.h"
 #include "client/gateway/player_session.h"
 #include "client/gateway/tuner.h"
+#include "client/gateway/web/approach.h"
 #include "client/gateway/web/catalog.h"
 #include "client/gateway/web/feed.h"
 #include "client/gateway/web/transit.h"
@@ -333,10 +334,26 @@ class Player final : public Outbox, public settop::Screen {
   bool reading_subtitles_ = false;
 };
 
+// The page connects again by itself, and goes on from its picture.
+asio::awaitable<void> hang_up_at_a_drain(std::weak_ptr<Channel> channel,
+                                         const cluster::DrainSwitch& drain) {
+  asio::steady_timer nap(co_await asio::this_coro::executor);
+  while (!channel.expired() && !drain.is_draining()) {
+    nap.expires_after(1s);
+    co_await nap.async_wait(asio::use_awaitable);
+  }
+  if (const auto open = channel.lock()) open->close();
+}
+
 }  // namespace
 
 asio::awaitable<void> serve_player(std::shared_ptr<Channel> channel, Request upgrade,
                                    const Services& services) {
+  if (may_be_balanced(upgrade, services.node)) {
+    if (services.drain.is_draining()) co_return;  // with no answer, a proxy asks the next gateway
+    asio::co_spawn(channel->get_executor(), hang_up_at_a_drain(channel, services.drain),
+                   asio::detached);
+  }
   const auto player = std::make_shared<Player>(std::move(channel), services);
   co_await player->run(std::move(upgrade));
 }

@@ -35,6 +35,10 @@ constexpr HttpStatus kNotHeld = HttpStatus::misdirected_request;
 // A gateway that cannot serve gives its viewings and bids up, but only to a peer that says this.
 constexpr const char* kCanServe = "Kvod-Healthy";
 
+// A gateway that is draining asks a peer by this to serve a request as though its player had sent
+// it.
+constexpr const char* kTakeOver = "Kvod-Take-Over";
+
 constexpr Duration kTimeToSay = 1500ms;
 constexpr Duration kAskHolderEvery = 1s;
 constexpr Duration kLookAtPlayerEvery = 100ms;
@@ -211,11 +215,34 @@ asio::awaitable<std::optional<Response>> serve_at_holder(const Url& url, const R
   co_return other;
 }
 
+// A proxy may never look at /health. Empty if no peer can serve.
+asio::awaitable<std::optional<Response>> hand_over(Errand errand) {
+  const Services& services = errand.services;
+  errand.request.set(kTakeOver, "1");
+  const bool is_under_way = !errand.pass.grant.empty();
+  const std::optional<std::size_t> holder =
+      is_under_way ? services.whereabouts.last_holder(errand.pass) : std::nullopt;
+  const std::size_t first = holder.value_or(os::fresh_seed() % services.peers.size());
+  for (std::size_t step = 0; step < services.peers.size(); ++step) {
+    const std::size_t peer = (first + step) % services.peers.size();
+    std::optional<Response> response = co_await pass_to(errand, peer);
+    if (!response) continue;
+    if (is_under_way) services.whereabouts.note(io::Loop::now(), errand.pass, peer);
+    co_return response;
+  }
+  co_return std::nullopt;
+}
+
 asio::awaitable<Response> answer_peer(const Request& request, Channel& channel,
                                       const Services& services) {
   const std::optional<Url> url = Url::parse(request.target());
   const std::optional<Pass> pass = url ? viewing_named_by(*url, services) : std::nullopt;
   const bool is_question = request.method() == http::verb::options;
+  if (url && request.count(kTakeOver) > 0) {
+    if (services.why_unhealthy() != nullptr) co_return Response::say(kNotHeld, "not here");
+    if (is_question) co_return Response::say(kHeld, "here");
+    co_return co_await serve_app(*url, request, channel, services);
+  }
   // The bid is read first, since it is withdrawn only after the viewing is held.
   const bool has_bid = pass && is_question && services.whereabouts.has_bid_for(*pass);
   const bool yields = request.count(kCanServe) > 0 && services.why_unhealthy() != nullptr;
@@ -232,6 +259,12 @@ asio::awaitable<Response> answer_peer(const Request& request, Channel& channel,
 asio::awaitable<Response> serve_app(const Url& url, const Request& request, Channel& channel,
                                     const Services& services) {
   const auto pass = services.peers.size() > 0 ? viewing_named_by(url, services) : std::nullopt;
+  if (services.drain.is_draining() && services.peers.size() > 0 &&
+      may_be_balanced(request, services.node)) {
+    const Errand errand{pass.value_or(Pass{}), for_a_peer(url, request, channel, services), channel,
+                        services};
+    if (std::optional<Response> other = co_await hand_over(errand)) co_return std::move(*other);
+  }
   if (!pass) co_return co_await serve_here(url, request, channel, services);
   const Errand errand{*pass, for_a_peer(url, request, channel, services), channel, services};
   if (pass->grant.empty()) co_return co_await serve_licence_of_screen(url, request, errand);

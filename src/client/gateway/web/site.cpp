@@ -10,6 +10,7 @@
 #include "base/core/error.h"
 #include "client/gateway/hls/exchange.h"
 #include "client/gateway/peers.h"
+#include "client/gateway/rack.h"
 #include "client/gateway/url.h"
 #include "client/gateway/web/catalog.h"
 #include "client/gateway/web/console.h"
@@ -94,6 +95,30 @@ const char* why_unfit_for_secrets(const Request& request, const Channel& channel
              : nullptr;
 }
 
+nlohmann::json status_of(const Services& services) {
+  const char* why = services.why_unhealthy();
+  const std::size_t players = services.rack.load().boxes;
+  nlohmann::json status = services.drain.status(players > 0);
+  status.update({{"troubles", services.troubles()},
+                 {"healthy", why == nullptr},
+                 {"trouble", why == nullptr ? nlohmann::json() : why},
+                 {"players", players},
+                 {"has_catalog", services.library.is_loaded()},
+                 {"version", KVOD_VERSION},
+                 {"key_fingerprint", auth::fingerprint(services.keys.get())}});
+  return status;
+}
+
+Response obey(const Url& url, const Request& request, const Services& services) {
+  if (!services.drain.obey(services.keys.get(), url.path,
+                           request[cluster::DrainSwitch::kProofHeader])) {
+    Response refusal = Response::of({{"error", "this needs the cluster's key: use kvod drain"}});
+    refusal.status = http::status::forbidden;
+    return refusal;
+  }
+  return Response::of(nlohmann::json::object());
+}
+
 asio::awaitable<Response> route(const std::optional<Url>& url, const Request& request,
                                 Channel& channel, const Services& services) {
   const std::string_view authorization = request[http::field::authorization];
@@ -104,6 +129,9 @@ asio::awaitable<Response> route(const std::optional<Url>& url, const Request& re
   if (is_hls && request.method() == http::verb::options) {
     co_return Response{.type = "text/plain", .for_any_site = true};
   }
+  if (request.method() == http::verb::post && cluster::DrainSwitch::is_an_order(url->path)) {
+    co_return obey(*url, request, services);
+  }
   if (!is_licence && !is_removal && request.method() != http::verb::get &&
       request.method() != http::verb::head) {
     co_return say(http::status::not_implemented, "only GET and HEAD");
@@ -113,13 +141,7 @@ asio::awaitable<Response> route(const std::optional<Url>& url, const Request& re
     co_return why == nullptr ? say(http::status::ok, "ok")
                              : say(http::status::service_unavailable, why);
   }
-  if (url->path == "/troubles") {
-    const nlohmann::json answer{{"troubles", services.troubles()},
-                                {"has_catalog", services.library.is_loaded()},
-                                {"version", KVOD_VERSION},
-                                {"key_fingerprint", auth::fingerprint(services.keys.get())}};
-    co_return say(http::status::ok, answer.dump());
-  }
+  if (url->path == "/troubles") co_return say(http::status::ok, status_of(services).dump());
   if (url->path == "/metrics") co_return say(http::status::ok, metrics(services));
   if (const char* why = why_unfit_for_secrets(request, channel, services)) {
     Response refusal = say(http::status::forbidden, why);
@@ -163,8 +185,10 @@ asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& se
         why_unfit_for_secrets(request, *channel, services) == nullptr) {
       co_return co_await serve_player(channel, std::move(request), services);
     }
-    keep_alive = request.keep_alive();
+    const cluster::DrainSwitch::Call call = services.drain.begin_call();
     Response response = co_await route(url, request, *channel, services);
+    // A balancer that only passes TCP on chooses a gateway for each connection.
+    keep_alive = request.keep_alive() && !services.drain.is_draining();
     response.head_only = request.method() == http::verb::head;
     // A player may pause in the middle of a segment, and would not ask for the rest again.
     response.film.empty() ? channel->close_after(kTimeToAnswer) : channel->keep_open();

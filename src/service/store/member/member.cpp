@@ -35,12 +35,13 @@ std::uint64_t draw_ticket() { return os::fresh_seed() | 1; }  // 0 stands for no
 // Starts etcd when the rules in rejoin.h allow, and stops it when they ask.
 class Guard {
  public:
-  Guard(const StoreConfig& config, std::size_t self, const fs::path& folder, std::stop_token stop)
+  Guard(const StoreConfig& config, std::size_t self, const fs::path& folder,
+        const std::stop_source& stop)
       : self_(self),
         address_(config.members[self]),
-        stop_(std::move(stop)),
+        stop_(stop.get_token()),
         folder_(folder, config, self),
-        roll_call_(config, self, folder_),
+        roll_call_(config, self, folder_, stop),
         config_(roll_call_.config()) {}
 
   void run() {
@@ -405,7 +406,9 @@ void run_member(const StoreConfig& config, std::size_t index, const fs::path& fo
   }
   ensure(index < members, "the member is one of the store's");
   check_etcd_version();
-  Guard(config, index, folder, stop).run();
+  std::stop_source asked;
+  const std::stop_callback pass_on(stop, [&] { asked.request_stop(); });
+  Guard(config, index, folder, asked).run();
 }
 
 }  // namespace kvod::store

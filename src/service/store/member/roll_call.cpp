@@ -1,10 +1,13 @@
 #include "service/store/member/roll_call.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/http/server.h"
 #include "base/os/entropy.h"
 #include "service/store/etcd/credentials.h"
 #include "service/store/etcd/requests.h"
 #include "service/store/member/peer_disk.h"
+#include "service/store/member/restart.h"
 
 namespace kvod::store {
 
@@ -42,10 +45,12 @@ std::optional<Standing> ask(Connection& guard, Duration patience) {
 
 }  // namespace
 
-RollCall::RollCall(const StoreConfig& config, std::size_t self, const MemberFolder& folder)
+RollCall::RollCall(const StoreConfig& config, std::size_t self, const MemberFolder& folder,
+                   std::stop_source stop)
     : config_(config),
       self_(self),
       folder_(folder),
+      stop_(std::move(stop)),
       clock_(config, OwnClock::kIgnored),
       server_(std::make_unique<http::Server>(kThreads, credentials_of(config))) {
   const Placement listed{.members = config.members};
@@ -73,7 +78,8 @@ void RollCall::serve() {
     const std::scoped_lock lock(mutex_);
     report_.placement = placement_;
     // The verdict may be of a database that the leader has just replaced.
-    if (report_.data == GuardReport::Data::kSound && report_.database != database) {
+    if (report_.data == GuardReport::Data::kSound &&
+        (report_.database != database || stop_.stop_requested())) {
       report_.data = GuardReport::Data::kUnchecked;
     }
     report_.database = std::move(database);
@@ -88,6 +94,10 @@ void RollCall::serve() {
     response.set_content(clock_.tell(), "application/json");
   });
   server_->Post(GuardReport::kDoubtPath, [this](const Request&, Response&) { raise_doubt(); });
+  server_->Post(kStopPath, [this](const Request& request, Response&) {
+    spdlog::info("store: stopping, as {} asked", request.remote_addr);
+    stop_.request_stop();
+  });
   server_->Post(GuardReport::kPlacementPath, [this](const Request& request, Response&) {
     const std::scoped_lock lock(mutex_);
     offered_ = Json::parse(request.body);

@@ -23,7 +23,9 @@ namespace kvod::store {
 class RollCall {
  public:
   // Throws Error if the guard's port is taken, as when this member is running already.
-  RollCall(const StoreConfig& config, std::size_t self, const MemberFolder& folder);
+  // A command may request `stop` through it.
+  RollCall(const StoreConfig& config, std::size_t self, const MemberFolder& folder,
+           std::stop_source stop);
   ~RollCall();
 
   // With a new ticket, every receipt is forgotten.
@@ -58,6 +60,7 @@ class RollCall {
   StoreConfig config_;
   std::size_t self_;
   const MemberFolder& folder_;
+  std::stop_source stop_;
   AgreedClock clock_;
   std::vector<Connection> guards_;
   std::vector<Connection> peer_ports_;
