@@ -60,8 +60,9 @@ void publish_titles(const StoreConfig& config, std::uint64_t count) {
   for (std::uint64_t id = 1; id <= count; ++id) {
     // Half are episodes, and the first subscribers have places in them.
     Title& title = titles.emplace_back(make_title(mix(id), fmt::format("film-{}", id)));
-    if (id % 2 == 0)
+    if (id % 2 == 0) {
       title.about = {fmt::format("Series {}", id / 40), 1, std::uint32_t(1 + id % 40)};
+    }
     title.about.summary.assign(200, 'x');
   }
   Catalog(config, kPatience).publish(titles);

@@ -279,7 +279,7 @@ TEST_F(Backup, TitlesAreListedRetiredAndPurged) {
   };
   EXPECT_EQ(titles({})[0], Json::parse(R"({"id": "0000000000000abc", "name": "Amélie",
       "duration_s": 7200.0, "frames": 180000, "fps": 25.0, "audio_tracks": ["fra", "eng"],
-      "missing_s": 0.0,
+      "missing_s": 0.0, "channel": null, "aired_at": null,
       "copies": 0, "copies_under_way": 0, "least_copies": 3, "servers": [], "lost": false,
       "film_id": "Amélie", "aliases": [], "state": "unknown",
       "labels": [], "retired": false, "series": "", "season": 0, "episode": 0, "rating": "",

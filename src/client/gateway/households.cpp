@@ -44,8 +44,9 @@ boost::asio::awaitable<bool> Households::visit(
 }
 
 bool Households::visit_now(const std::function<void(store::Subscribers&)>& work) try {
-  if (!connection_ || connection_->keys != keys_.get())
+  if (!connection_ || connection_->keys != keys_.get()) {
     connection_ = std::make_unique<Connection>(keys_);
+  }
   work(connection_->subscribers);
   return true;
 } catch (const Error& error) {

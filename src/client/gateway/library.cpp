@@ -70,8 +70,9 @@ void Library::replace(const Directory& directory) {
     if (office::is_an_episode(entry.title)) entries->episodes.push_back(&entry.title);
   }
   for (const Title* episode : office::find_episodes(directory)) {
-    if (episode->retired)
+    if (episode->retired) {
       entries->episodes.push_back(&entries->retired_episodes.emplace_back(*episode));
+    }
   }
   auto titles = directory.titles();
   const std::scoped_lock lock(mutex_);
@@ -101,8 +102,9 @@ void Library::replace(const store::StopList& stop_list) {
   stale_ = stop_list.stale ? ~store::Slices() : stop_list.stale_slices;
   orders_.clear();
   for (const auto& [subscriber, orders] : stop_list.orders) {
-    if (orders.blocked_since || !orders.refunds.empty())
+    if (orders.blocked_since || !orders.refunds.empty()) {
       orders_.emplace_hint(orders_.end(), subscriber, orders);
+    }
   }
 }
 

@@ -22,8 +22,9 @@ void save_as_guide(store::Subscribers& store, SubscriberId subscriber, const Tit
   using enum store::SaveOutcome;
   const store::SaveOutcome outcome = store.save(save);
   if (outcome == kTooManyBookmarks) throw Error("a film has {} bookmarks at most", kMaxBookmarks);
-  if (outcome == kTooLate || outcome == kBarred)
+  if (outcome == kTooLate || outcome == kBarred) {
     throw Error("a later change has overtaken this one");
+  }
 }
 
 }  // namespace

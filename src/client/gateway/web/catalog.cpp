@@ -209,8 +209,9 @@ boost::asio::awaitable<Response> list_next_up(std::string_view authorization,
     const office::Viewings viewings = store.read_viewings(token->claim.subscriber);
     const auto could_play = offer_to(*token, services);
     for (const office::NextUp& next : office::find_next_up(viewings, *episodes, services.date())) {
-      if (titles.size() < kTitlesPerPage && could_play(*next.episode))
+      if (titles.size() < kTitlesPerPage && could_play(*next.episode)) {
         titles.push_back(describe(*next.episode));
+      }
     }
   };
   if (episodes->empty()) co_return Response::of(answer);

@@ -51,12 +51,10 @@ void keep_issuing(const std::stop_token& stop, const StoreConfig& group,
     const std::optional<Date> now = date();
     if (!now) continue;
     try {
-      const Time began = std::chrono::steady_clock::now();
       client.hold(std::nullopt);
       if (group.group == 0) learn_groups(group, client);
       hold_own_deed(client, group);
-      issue_records(client, group.keep, *now, stop);
-      taken = std::chrono::steady_clock::now() - began;
+      taken = issue_records(client, group.keep, *now, stop);
     } catch (const std::exception& error) {
       spdlog::debug("store: group {} issues no records this time: {}", group.group, error.what());
     }
@@ -65,16 +63,19 @@ void keep_issuing(const std::stop_token& stop, const StoreConfig& group,
 
 }  // namespace
 
-void issue_records(Client& client, Retention keep, Date now, const std::stop_token& stop) {
+Duration issue_records(Client& client, Retention keep, Date now, const std::stop_token& stop) {
   // A restore brings back the records of those who were forgotten, before it erases them again.
-  if (client.deed()->held().none() || client.read(keys::kRestoring)) return;
+  if (client.deed()->held().none() || client.read(keys::kRestoring)) return {};
+  const Time began = std::chrono::steady_clock::now();
   YieldingLink link(client, stop);
   Issuer issuer(link, *client.deed(), now, os::fresh_seed());
   for (const std::string& folder : find_unpacked_hours(client, keep, now + 2h)) {
     issuer.take_loose(folder);
   }
+  const Duration search = std::chrono::steady_clock::now() - began;
   issuer.finish();
   issue_packed(client, keep, issuer);
+  return search;
 }
 
 void run_issuing(const StoreConfig& config, const std::function<std::optional<Date>()>& date,

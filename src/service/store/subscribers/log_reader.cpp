@@ -62,8 +62,9 @@ class LogReader {
     std::string value;
     stored::LogCursor in;
     if (absl::WebSafeBase64Unescape(std::string(cursor), &value)) parse_into(in, value);
-    if (in.positions_size() != kSlices || in.next_slice() >= kSlices)
+    if (in.positions_size() != kSlices || in.next_slice() >= kSlices) {
       throw Error("it is cut short");
+    }
     std::ranges::copy(in.positions(), positions_.begin());
     next_slice_ = static_cast<int>(in.next_slice());
     return in.logs();

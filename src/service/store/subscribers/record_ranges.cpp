@@ -113,8 +113,9 @@ std::vector<std::string> find_packed_hours(Client& client, Retention keep) {
   const std::vector<keys::Hour> hours = Span(keep).hours;
   std::vector<Json> packs;
   packs.reserve(hours.size());
-  for (const keys::Hour hour : hours)
+  for (const keys::Hour hour : hours) {
     packs.push_back(keys_under(keys::records_in(hour) + keys::kPackMark));
+  }
   std::vector<std::string> folders;
   for (const std::size_t index : which_have_keys(client, packs)) {
     folders.push_back(keys::records_in(hours[index]));
