@@ -280,9 +280,9 @@ class Billing {
 
   void move() {
     if (std::exchange(is_moving_, true)) return;
-    const absl::Cleanup done = [this] {
+    const absl::Cleanup done = [this, before = deed_of(1).held() | deed_of(2).held()] {
       is_moving_ = false;
-      ++arrivals_;
+      if (before != (deed_of(1).held() | deed_of(2).held())) ++arrivals_;
     };
     std::deque<Link> links;
     std::map<std::uint32_t, GroupLink*> pointers;
@@ -290,7 +290,7 @@ class Billing {
       pointers[group] = &links.emplace_back(*this, group);
     }
     Mover mover(pointers, kGroupsWithLogs, random_.next(), {.slices = 50, .keys = 20});
-    if (mover.move_next()) ++counts_.moves;
+    if (!is_at_peace_ && mover.move_next()) ++counts_.moves;
     mover.finish();
     if (is_at_peace_) std::ranges::for_each(forgotten_, std::bind_front(&Billing::strike, this));
   }
