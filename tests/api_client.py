@@ -9,7 +9,7 @@ import jsonschema
 from harness import ROOT, wait_until
 
 OPENAPI = ROOT / "src" / "operate" / "api" / "openapi.json"
-SCOPES = "catalog", "ingest", "subscribers", "tokens", "records", "status"
+SCOPES = "catalog", "ingest", "subscribers", "tokens", "records", "channels", "status"
 
 
 def spell_nulls(part):
@@ -58,7 +58,8 @@ class ApiNode:
         path = "/".join(urllib.parse.quote(str(next(rest)), safe="") if "{" in part else part
                         for part in route.split("/"))
         connection = self.connect()
-        connection.request(method, path + query, None if body is None else json.dumps(body),
+        connection.request(method, path + query, body if body is None or isinstance(body, bytes)
+                           else json.dumps(body),
                            {"Authorization": f"Bearer {key or self.key}", **dict(headers)})
         answer = connection.getresponse()
         content = json.loads(answer.read())

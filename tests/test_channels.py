@@ -6,9 +6,11 @@ from itertools import pairwise
 
 import pytest
 
+from api_client import ApiNode, add_key
+from browsers import Page, chromium
 from feeds import CLOSED_GROUPS, free_group, listed, make_feed, on_air, write_guide
 from harness import Cluster, wait_until
-from viewing import FPS, Watcher, decode_numbers, runs_of
+from viewing import FPS, Watcher, decode_numbers, runs_of, token
 
 BEFORE_S, AFTER_S = 4, 5
 
@@ -76,10 +78,26 @@ def test_a_channel_is_recorded_whole_through_a_kill_a_hole_and_a_corrected_guide
     assert BEFORE_S + 10 < viewer.quit() / FPS < BEFORE_S + 10 + AFTER_S
     assert Watcher(cluster, 10, tmp_path / "again.ts", title=news).admission["frame"] == opening
 
+    with chromium() as driver:
+        page = Page(driver, f"http://{cluster.nodes['gateway:0']['second_address']}", tmp_path)
+        page.visit(f"/#token={token(cluster, 11)}")
+        page.one("#programmes li")
+        assert page.text("#channel option") == ["One"] and page.text("#films h2") == []
+        page.all("#day option")[-1].click()  # the programmes may lie on both sides of midnight
+        wait_until(lambda: page.text("#programmes h2")[:1] == [news])
+        page.press("#programmes .resume", "playing")
+        assert wait_until(page.position) >= opening
+        following = page.one("#next:not([hidden])")
+        assert page.position() >= opening + 9 * FPS
+        following.click()
+        wait_until(lambda: page.text("#name") == [orders(cluster)[1]["name"]])
+        page.one("#player[data-state=playing]")
+
 
 def test_channels_are_changed_warned_of_backed_up_and_removed(cluster, tmp_path):
     url, guide = f"udp://{free_group(cluster)}", tmp_path / "guide.xml"
-    write_guide(guide, int(time.time()) + 7200, ("News", 0, 600), ("News", 600, 900), ("", 900, 999))
+    start = int(time.time()) + 7200
+    write_guide(guide, start, ("News", 0, 600), ("News", 600, 900), ("", 900, 999))
     assert "there is no channel" in cluster.kvod("guide", "load", guide, expect=1).stderr
     add_channel(cluster, url)
     guide.write_bytes(gzip.compress(guide.read_bytes()))
@@ -107,8 +125,25 @@ def test_channels_are_changed_warned_of_backed_up_and_removed(cluster, tmp_path)
     assert orders(cluster) == []
 
 
-def test_a_channel_whose_guide_runs_out_goes_on_in_hours(cluster, tmp_path):
-    add_channel(cluster, f"udp://{free_group(cluster)}")
-    write_guide(tmp_path / "guide.xml", int(time.time()) + 600, ("News", 0, 600))
-    cluster.kvod("guide", "load", tmp_path / "guide.xml")
-    wait_until(lambda: [order for order in orders(cluster) if order["name"].startswith("One (")])
+def test_the_api_takes_a_large_guide_and_hours_follow_its_end(tmp_path):
+    route = "/v1/channels/{channel}"
+    with Cluster(tmp_path / "cluster", "--recorders", 2, "--api-nodes", 1) as cluster:
+        api = ApiNode(cluster, "api:0", add_key(cluster, "tv", "channels", "subscribers"))
+        api.wait_until_ready()
+        url = f"udp://{free_group(cluster)}"
+        terms = {"urls": [url], "guide_id": "one.example", "keep_days": 7}
+        api.ask("PUT", route, "One", body={**terms, "urls": ["ftp://a"]}, expect=[400])
+        added = api.ask("PUT", route, "One", body=terms)
+        assert api.ask("GET", "/v1/channels")["items"] == [added]
+        assert cluster.json("channel", "list")["channels"] == [added]
+
+        write_guide(tmp_path / "guide.xml", int(time.time()) + 600, ("News", 0, 600))
+        guide = (tmp_path / "guide.xml").read_bytes() + b" " * 3_000_000
+        api.ask("POST", "/v1/guide", key="a", headers={"Content-Length": len(guide)}, expect=[401])
+        api.ask("POST", "/v1/guide", headers={"Content-Length": 1 << 30}, expect=[413])
+        for _ in range(3):
+            api.ask("POST", "/v1/guide", body=guide[:50], expect=[400])
+        assert api.ask("POST", "/v1/guide", body=guide)["ordered"] == 1
+        wait_until(lambda: any(order["name"].startswith("One (") for order in orders(cluster)))
+        assert [api.ask("DELETE", route, "One")["removed"] for _ in range(2)] == [True, False]
+        assert orders(cluster) == []

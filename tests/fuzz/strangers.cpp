@@ -122,6 +122,7 @@ bool web_stranger(Dice& dice) {
                               "/api/titles?q=a&skip=1&token=",
                               "/api/console?title=",
                               "/api/unfinished?",
+                              "/api/guide?channel=a&from=1&until=",
                               "/poster?title=a&checksum=",
                               "/hls/a%20b/index.m3u8?token=",
                               "/hls/a/"};

@@ -68,7 +68,11 @@ void Library::replace(const Directory& directory) {
   for (const auto& [rank, entry] : ranked) entries->as_listed.push_back(entry);
   for (const Entry& entry : entries->by_name) {
     if (office::is_an_episode(entry.title)) entries->episodes.push_back(&entry.title);
+    if (entry.title.airing) entries->programmes.push_back(&entry.title);
   }
+  std::ranges::stable_sort(entries->programmes, {}, [](const Title* title) {
+    return std::tie(title->airing->channel, title->airing->starts);
+  });
   for (const Title* episode : office::find_episodes(directory)) {
     if (episode->retired) {
       entries->episodes.push_back(&entries->retired_episodes.emplace_back(*episode));
@@ -118,6 +122,12 @@ std::shared_ptr<const std::vector<const Title*>> Library::episodes() const {
   const auto entries = snapshot();
   if (entries == nullptr) return std::make_shared<std::vector<const Title*>>();
   return {entries, &entries->episodes};
+}
+
+std::shared_ptr<const std::vector<const Title*>> Library::programmes() const {
+  const auto entries = snapshot();
+  if (entries == nullptr) return std::make_shared<std::vector<const Title*>>();
+  return {entries, &entries->programmes};
 }
 
 std::optional<std::string> Library::why_not(const auth::Claim& claim, const Title& title,

@@ -41,6 +41,9 @@ class Library {
   // For office::find_next_up(). They live as long as the list.
   std::shared_ptr<const std::vector<const Title*>> episodes() const;
 
+  // By their channels, and then by their starts. They live as long as the list.
+  std::shared_ptr<const std::vector<const Title*>> programmes() const;
+
   bool is_loaded() const { return snapshot() != nullptr; }
   std::optional<Title> find(std::string_view name) const;
   std::optional<Title> find(TitleId id) const;                     // even a retired one
@@ -68,6 +71,7 @@ class Library {
     std::vector<const Entry*> as_listed;
     std::deque<Title> retired_episodes;
     std::vector<const Title*> episodes;
+    std::vector<const Title*> programmes;
   };
 
   struct EarlierProtection {

@@ -15,10 +15,8 @@ struct StoreWatch::Followers {
         catalog(config, directory, watch.post_,
                 [this, &watch](Time, const std::vector<TitleId>& titles) {
                   watch.rack_.note_access_nodes(directory);
-                  watch.library_.note_losses(directory);
-                  if (!std::exchange(has_listed, true) || !titles.empty()) {
-                    watch.library_.replace(directory);
-                  }
+                  has_new_titles |= !titles.empty();
+                  renew_soon(watch);
                 },
                 {{watch.node_.name.to_string(), watch.node_.folder}}),
         orders(watch.node_.folder / "orders", true),
@@ -27,10 +25,27 @@ struct StoreWatch::Followers {
                    std::bind_front(&store::DirectoryFile::write_soon, &orders)},
                   [&watch](const store::StopList& list) { watch.library_.replace(list); }) {}
 
+  // Channels change hundreds of titles on the hour, and each renewal goes through the whole
+  // catalog. So one follows all the changes that are waiting.
+  void renew_soon(StoreWatch& watch) {
+    if (!watch.library_.is_loaded()) return renew(watch.library_);
+    if (renewal != nullptr) return;
+    renewal = std::make_shared<Library*>(&watch.library_);
+    watch.post_([this, due = std::weak_ptr(renewal)](Time) {
+      if (const auto library = due.lock()) renew(**library);
+    });
+  }
+  void renew(Library& library) {
+    renewal.reset();
+    library.note_losses(directory);
+    if (std::exchange(has_new_titles, false)) library.replace(directory);
+  }
+
   store::Reachability reachability;
   store::AgreedClock clock;
   Directory directory;
-  bool has_listed = false;
+  bool has_new_titles = true;
+  std::shared_ptr<Library*> renewal;  // while one is posted, which holds it weakly
   store::Follower catalog;
   store::DirectoryFile orders;
   store::StopListFollower stop_list;

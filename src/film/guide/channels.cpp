@@ -64,16 +64,14 @@ struct Channels::Snapshot {
 
 Channel::Terms checked(const std::string& name, Channel::Terms terms) try {
   constexpr std::size_t kMostNameBytes = 60;
-  constexpr std::uint32_t kLongestPad = 3600;
-  constexpr double kMostDays = 36'600;
   if (name.size() > kMostNameBytes)
     throw Error("a channel's name has {} bytes at most", kMostNameBytes);
   store::Catalog::check_text("a channel's name", name);
   terms.set_guide_id(canonical(terms.guide_id()));
   store::Catalog::check_text("a channel's guide id", terms.guide_id());
   for (const std::string& url : terms.urls()) capture::FeedUrl::parse(url);
-  if (!(terms.keep_days() > 0 && terms.keep_days() <= kMostDays)) {
-    throw Error("a channel is kept for over 0 days, and {} at most", kMostDays);
+  if (!(terms.keep_days() > 0 && terms.keep_days() <= kMostDaysKept)) {
+    throw Error("a channel is kept for over 0 days, and {} at most", kMostDaysKept);
   }
   if (std::max(terms.pad_before_s(), terms.pad_after_s()) > kLongestPad) {
     throw Error("a pad is {} s at most", kLongestPad);

@@ -5,6 +5,9 @@
 
 namespace kvod::guide {
 
+inline constexpr std::uint32_t kLongestPad = 3600;  // in seconds
+inline constexpr double kMostDaysKept = 36'600;
+
 // What a channel's orders take from the cluster file.
 struct Headend {
   capture::Recorders recorders;

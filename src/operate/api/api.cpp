@@ -96,7 +96,7 @@ void run(const cluster::Cluster& cluster, std::uint32_t id) {
     return start(call);
   };
   for (const Routes& routes :
-       {route_titles(), route_subscribers(), route_places(), route_records()}) {
+       {route_titles(), route_subscribers(), route_places(), route_records(), route_channels()}) {
     for (const auto& [operation, route] : routes) {
       handlers[operation] = std::bind_front(route, std::ref(backend));
     }

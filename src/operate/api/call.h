@@ -20,6 +20,7 @@ struct Call {
   Match match;
   Fields fields;
   std::string key_name;
+  std::string file;  // the body, if the operation takes one that is not JSON
 };
 
 // By the ids of their operations. One may block, and may throw.

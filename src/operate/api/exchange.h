@@ -41,6 +41,7 @@ class Problem : public Error {
 
 struct Request {
   static constexpr std::size_t kMostBodyBytes = 64 << 10;
+  static constexpr std::size_t kMostFileBytes = 256 << 20;
 
   std::string method;
   std::string target;

@@ -23,7 +23,9 @@ using namespace std::chrono_literals;
 // With the calls, that is half of the usual limit on open files.
 constexpr std::size_t kMostIdleConnections = 256;
 constexpr int kMostCalls = 256;
+constexpr int kMostFiles = 2;
 constexpr Duration kTimeToAsk = 30s;
+constexpr Duration kTimeToSendAFile = 5min;
 constexpr Duration kTimeToTakeAnswer = 30s;
 
 asio::awaitable<void> send(net::Connection& connection, const Answer& answer, bool keep_alive) {
@@ -45,9 +47,9 @@ asio::awaitable<void> send(net::Connection& connection, const Answer& answer, bo
   co_await http::async_write(connection, response, asio::use_awaitable);
 }
 
-Answer refusal_of(const boost::system::error_code& failure) {
+Answer refusal_of(const boost::system::error_code& failure, std::size_t most_body_bytes) {
   if (failure == http::error::body_limit) {
-    return Answer::of({Status::kTooLarge, "a body has {} bytes at most", Request::kMostBodyBytes});
+    return Answer::of({Status::kTooLarge, "a body has {} bytes at most", most_body_bytes});
   }
   return Answer::of({Status::kBadRequest, "this is not HTTP: {}", failure.message()});
 }
@@ -78,10 +80,33 @@ asio::awaitable<void> Port::serve(std::shared_ptr<net::Connection> connection) {
   if (tls_) co_await connection->offer_tls(*tls_);
   boost::beast::flat_buffer input;
   for (bool keep_alive = true; keep_alive;) {
-    auto [asked, failure] = co_await web::read_request(*connection, input, Request::kMostBodyBytes);
+    const auto head_of = [&](const web::Request& asked) {
+      return Request{
+          std::string(asked.method_string()), std::string(asked.target()),
+          std::string(asked[http::field::authorization]), "",
+          web::exposure_of(asked, web::last_hop_of(*connection), node_) == web::Exposure::kNone};
+    };
+    std::size_t most = Request::kMostBodyBytes;
+    std::optional<Answer> refusal;
+    const absl::Cleanup count_off = [&] { files_ -= most > Request::kMostBodyBytes ? 1 : 0; };
+    const std::function make_room = [&](const web::Request& head) -> std::size_t {
+      try {
+        if (!service_.awaits_a_file(std::chrono::steady_clock::now(), head_of(head))) return most;
+        if (files_ >= kMostFiles)
+          throw Problem(Status::kTooMany, "{} files are being taken already", kMostFiles);
+      } catch (const Problem& problem) {
+        refusal = Answer::of(problem);
+        return most;
+      }
+      ++files_;
+      connection->close_after(kTimeToSendAFile);
+      input.reserve(Request::kMostBodyBytes);
+      return most = Request::kMostFileBytes;
+    };
+    auto [asked, failure] = co_await web::read_request(*connection, input, make_room);
     if (web::is_malformed(failure)) {
-      const Answer refusal = refusal_of(failure);
-      co_await send(*connection, refusal, false);
+      const Answer why = refusal.value_or(refusal_of(failure, most));
+      co_await send(*connection, why, false);
     }
     if (failure) co_return;
     const cluster::DrainSwitch::Call call = drain_.begin_call();
@@ -89,12 +114,10 @@ asio::awaitable<void> Port::serve(std::shared_ptr<net::Connection> connection) {
       const Answer outcome = obey(asked.target(), asked[cluster::DrainSwitch::kProofHeader]);
       co_return co_await send(*connection, outcome, false);
     }
-    const web::Exposure exposure = web::exposure_of(asked, web::last_hop_of(*connection), node_);
     // The answer to a HEAD may have no body, so its refusal must not be taken for the next answer.
     keep_alive = asked.keep_alive() && asked.method() != http::verb::head && !drain_.is_draining();
-    Request request{std::string(asked.method_string()), std::string(asked.target()),
-                    std::string(asked[http::field::authorization]), std::move(asked.body()),
-                    exposure == web::Exposure::kNone};
+    Request request = head_of(asked);
+    request.body = std::move(asked.body());
     const Answer answered = co_await answer(*connection, std::move(request));
     co_await send(*connection, answered, keep_alive);
     connection->close_after(kTimeToAsk);

@@ -38,6 +38,7 @@ class Port {
   int socket_ = -1;
   std::unique_ptr<boost::asio::ssl::context> tls_;
   net::Lobby lobby_;
+  int files_ = 0;  // that are being read or loaded. Like the next, it is only for `waiter_`
   int calls_ = 0;  // waiting or under way
   boost::asio::io_context waiting_;
   boost::asio::thread_pool handlers_{kHandlers};

@@ -26,7 +26,9 @@ Operation read_operation(const Document& document, const std::string& path,
     const Document parameter = resolved(document, each);
     if (parameter.at("in") == "query") operation.query.insert(parameter.at("name"));
   }
-  if (described.contains("requestBody")) {
+  if (!described.contains("requestBody")) return operation;
+  operation.takes_a_file = !described["requestBody"].at("content").contains("application/json");
+  if (!operation.takes_a_file) {
     const Document& schema = described["requestBody"].at("content").at("application/json");
     for (const auto& [name, field] : schema.at("schema").at("properties").items()) {
       operation.fields.insert(name);

@@ -17,6 +17,7 @@ struct Operation {
   std::string scope;              // empty if it takes no key
   std::set<std::string> query;    // the parameters that it knows, like the next
   std::set<std::string> fields;
+  bool takes_a_file = false;
 };
 
 struct Match {

@@ -14,6 +14,7 @@ Routes route_titles();
 Routes route_subscribers();
 Routes route_places();
 Routes route_records();
+Routes route_channels();
 Handlers route_ingests(IngestJobs& jobs);  // they keep the reference
 
 }  // namespace kvod::api

@@ -34,11 +34,19 @@ Service::Service(Gate& gate, Handlers handlers) : gate_(gate), handlers_(std::mo
   ensure(used == handlers_.size(), "a handler has a route");
 }
 
+bool Service::awaits_a_file(Time now, const Request& head) const {
+  const Operation& operation = *router_.match(head.method, head.target).operation;
+  if (operation.takes_a_file) gate_.admit(now, head, operation.scope);
+  return operation.takes_a_file;
+}
+
 std::variant<Call, Answer> Service::receive(Time now, const Request& request) const try {
   Match match = router_.match(request.method, request.target);
   const Operation& operation = *match.operation;
   if (operation.scope.empty()) return answer_anybody(now, std::move(match));
   std::string key_name = gate_.admit(now, request, operation.scope);
+  if (operation.takes_a_file)
+    return Call{std::move(match), Fields("", {}), std::move(key_name), request.body};
   return Call{std::move(match), Fields(request.body, operation.fields), std::move(key_name)};
 } catch (const Problem& problem) {
   return Answer::of(problem);

@@ -14,6 +14,9 @@ class Service {
   // block.
   Service(Gate& gate, Handlers handlers);
 
+  // Whether the body that follows this head is a file. Throws a Problem if it is, and its key may
+  // not send one, so that no stranger takes the memory.
+  bool awaits_a_file(Time now, const Request& head) const;
   // Takes any bytes, and does not block.
   std::variant<Call, Answer> receive(Time now, const Request& request) const;
   // Blocks for as long as the store takes.

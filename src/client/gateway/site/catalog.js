@@ -1,5 +1,6 @@
 // The list of films, and the way into the player.
 
+import { readGuide } from './guide.js';
 import { byId, clock, credential, fetchJson, html, showProblem, signInBy, sleep } from './page.js';
 import { Player } from './player.js';
 import { ignoreStrayRepeats } from './presses.js';
@@ -28,13 +29,19 @@ function showPage(isReload = false) {
   document.title = 'kvod';
   showProblem('');
   player = isFilm
-    ? new Player(credential('token'), { title, bookmarks, memory: isReload ? memory : { ...memory, pass: null } })
+    ? new Player(credential('token'), { title, bookmarks, memory: isReload ? memory : { ...memory, pass: null } }, goOnTo)
     : null;
   if (!isFilm) browse();
 }
 
 function watch(title, goal) {
   history.pushState({ title, memory: { goal } }, '');
+  showPage();
+}
+
+// In this film's place, so that Back still leads to the list.
+function goOnTo(title) {
+  history.replaceState({ title, memory: { goal: SAVED } }, '');
   showPage();
 }
 
@@ -91,7 +98,10 @@ function loader(load, show, showFailure) {
 }
 
 const search = loader(
-  (skip) => fetchJson('api/titles', { q: byId('search').value, skip }, credential('token')),
+  (skip) => {
+    const q = byId('search').value;
+    return fetchJson('api/titles', q ? { q, skip } : { skip, no_programmes: 1 }, credential('token'));
+  },
   ({ titles, total }, skip) => {
     if (skip === 0) byId('films').replaceChildren();
     byId('films').append(...titles.map(card));
@@ -151,6 +161,14 @@ const listUnfinished = loader(
   ({ titles }) => showUnfinished(titles),
   (error) => showUnfinished([], !error.refused)); // the search says why it was refused
 
+const listProgrammes = loader(
+  () => readGuide((query) => fetchJson('api/guide', query, credential('token'))),
+  (titles) => {
+    byId('guide').hidden = !titles;
+    byId('programmes').replaceChildren(...(titles ?? []).map(card));
+  },
+  (error) => { if (error.refused) byId('guide').hidden = true; });
+
 function listPlaces() {
   listUnfinished();
   listNextUp();
@@ -159,6 +177,7 @@ function listPlaces() {
 function browse() {
   placesShown = null;
   search(0);
+  listProgrammes();
   listPlaces();
   // Only the film's own gateway waits for its last save, and behind a balancer another may answer.
   if (closing) sleep(SAVED_WITHIN_MS).then(listPlaces);
@@ -166,6 +185,7 @@ function browse() {
 
 ignoreStrayRepeats();
 byId('search').oninput = () => search(0);
+for (const id of ['channel', 'day']) byId(id).onchange = () => listProgrammes();
 byId('more').onclick = () => search(byId('films').children.length);
 // A link to the page's own address would reload it, with the film still in its history entry.
 for (const way of document.querySelectorAll('#back, a[href="./"]')) {

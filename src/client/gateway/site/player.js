@@ -3,6 +3,7 @@
 import { listenToKeys } from './keys.js';
 import { LiveButton } from './live.js';
 import { MissedFilm } from './missed.js';
+import { NextProgramme } from './next_programme.js';
 import { outputFor } from './outputs.js';
 import { byId, clock, fetchJson, html, remember, showProblem } from './page.js';
 import { keepStill, showStill } from './still.js';
@@ -34,14 +35,15 @@ function offer(select, options, apply) {
 }
 
 export class Player {
-  // The second argument is the film's entry in the tab's history.
-  constructor(token, { title, memory, bookmarks }) {
+  // The second argument is the film's entry in the tab's history, and the third opens another title.
+  constructor(token, { title, memory, bookmarks }, watch) {
     Object.assign(this, { dragging: false, bookmarks: new Set(bookmarks), gaps: [], closed: new AbortController() });
     const list = (path, query) => fetchJson(path, query, token);
     const viewing = this.viewing = new Viewing({
       now: () => performance.now(), date: () => Date.now(), random: Math.random, list,
       connect: () => this.output.connect(token, viewing),
     }, this, title, memory);
+    this.next = new NextProgramme(byId('next'), list, watch);
     this.live = new LiveButton(byId('live'), () => viewing.jump(LIVE));
 
     byId('notices').replaceChildren();
@@ -76,12 +78,15 @@ export class Player {
     const closing = this.viewing.leave();
     this.output.close();
     this.subtitles.close();
+    this.next.close();
     return closing;
   }
 
   tick() {
     this.viewing.tick();
-    this.live.showAt(Number(byId('picture').dataset.frame), this.title);
+    const frame = Number(byId('picture').dataset.frame);
+    this.live.showAt(frame, this.title);
+    this.next.follow(this.title, this.viewing.label === 'The end' || frame * this.frameSeconds >= this.title.ends_at_s);
   }
 
   // A video element's viewing ends with its page, so its pass is of no use after a reload.

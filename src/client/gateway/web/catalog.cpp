@@ -50,6 +50,12 @@ std::string checksum_of_poster(const Title& title) {
   return title.about.poster == 0 ? "" : fmt::format("{:016x}", title.about.poster);
 }
 
+Seconds end_of_programme(const Title& title) {
+  const bool is_padded = title.airing && title.airing->recorded_since;
+  return is_padded ? to_seconds(title.airing->ends - *title.airing->recorded_since)
+                   : title.timeline.length();
+}
+
 // A screen that is there only for the list.
 struct Lister final : settop::Screen {
   explicit Lister(Channel& channel) : channel(channel) {}
@@ -105,6 +111,8 @@ nlohmann::json describe(const Title& title) {
           {"audio_roles", roles},
           {"subtitles", office::describe_subtitles(title)},
           {"captions", title.captions.names()},
+          {"channel", title.airing ? title.airing->channel : ""},
+          {"ends_at_s", end_of_programme(title)},
           {"series", about.series},
           {"season", about.season},
           {"episode", about.episode},
@@ -135,12 +143,54 @@ Response list_titles(const Url& url, std::string_view authorization, const Servi
       return film_of(title) == film && (!is_offered || is_offered(title));
     };
   }
+  if (url.query.contains("no_programmes")) {
+    is_shown = [is_offered = is_shown](const Title& title) {
+      return !title.airing && (!is_offered || is_offered(title));
+    };
+  }
   const auto matches = services.library.search(url.parameter("q"), skip, kTitlesPerPage, is_shown);
   auto titles = nlohmann::json::array();
   for (const Title& title : matches.page) titles.push_back(describe(title));
   answer["total"] = matches.total;
   answer["titles"] = std::move(titles);
   return Response::of(answer);
+}
+
+Response list_programmes(const Url& url, std::string_view authorization, const Services& services) {
+  constexpr std::size_t kMostInADay = 500;
+  const auto token = services.check_token(bearer(authorization));
+  if (auto refusal = refuse_household(token, authorization, services)) return *std::move(refusal);
+  std::int64_t from = 0;
+  std::int64_t until = 0;
+  if (url.query.contains("channel") && (!absl::SimpleAtoi(url.parameter("from"), &from) ||
+                                        !absl::SimpleAtoi(url.parameter("until"), &until))) {
+    return Response::say(HttpStatus::bad_request, "from and until must be numbers");
+  }
+  const std::string channel = url.parameter("channel");
+  std::uint64_t after = 0;
+  std::ignore = absl::SimpleHexAtoi(url.parameter("after"), &after);
+  const auto is_offered = offer_to(*token, services);
+  auto titles = nlohmann::json::array();
+  std::map<std::string_view, std::pair<std::int64_t, std::int64_t>> spans;
+  const Title* last = nullptr;
+  const auto programmes = services.library.programmes();
+  for (const Title* title : *programmes) {
+    if (!is_offered(*title)) continue;
+    const Airing& airing = *title->airing;
+    const std::int64_t start = airing.starts.time_since_epoch() / std::chrono::seconds(1);
+    spans.try_emplace(airing.channel, start, start).first->second.second = start;
+    const bool is_next = last != nullptr && raw(last->film_key()) == after &&
+                         last->airing->channel == airing.channel;
+    const bool is_asked_for = airing.channel == channel && start >= from && start < until;
+    if ((is_next || is_asked_for) && titles.size() < kMostInADay)
+      titles.push_back(describe(*title));
+    last = title;
+  }
+  auto channels = nlohmann::json::array();
+  for (const auto& [name, span] : spans) {
+    channels.push_back({{"name", name}, {"first", span.first}, {"last", span.second}});
+  }
+  return Response::of({{"channels", channels}, {"titles", titles}});
 }
 
 boost::asio::awaitable<Response> list_unfinished(const Url& url, std::string_view authorization,

@@ -14,9 +14,14 @@ std::optional<Title> find_film(const std::string& film, const Library& library);
 // The present name of what was described as this `film`, if it is on view.
 std::optional<std::string> name_of_film(const std::string& film, const Library& library);
 
-// One page of the titles that match the URL's words, or its `film`. With a token, only those that
-// it could play now; with the admin password, all.
+// One page of the titles that match the URL's words, or its `film`, and with `no_programmes` none
+// of a channel. With a token, only those that it could play now; with the admin password, all.
 Response list_titles(const Url& url, std::string_view authorization, const Services& services);
+
+// Of the programmes that the token could play: those of the URL's `channel` that start `from` one
+// date `until` another, or the first `after` that `film`. Dates are in seconds since 1970. It also
+// names each channel, with its first and last start.
+Response list_programmes(const Url& url, std::string_view authorization, const Services& services);
 
 // The films that the token's household has begun, newest first. With `others` in the URL, those
 // that it could not play count too, but only their ages are given.

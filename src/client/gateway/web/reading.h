@@ -16,9 +16,10 @@ struct Reading {
   boost::system::error_code failure;  // if so, the connection is to end
 };
 
-boost::asio::awaitable<Reading> read_request(net::Connection& connection,
-                                             boost::beast::flat_buffer& input,
-                                             std::size_t most_body_bytes);
+// `most_body_bytes` is shown the head of a request that has a body.
+boost::asio::awaitable<Reading> read_request(
+    net::Connection& connection, boost::beast::flat_buffer& input,
+    const std::function<std::size_t(const Request&)>& most_body_bytes);
 // Whether the peer is still there to be told of that failure.
 bool is_malformed(const boost::system::error_code& failure);
 

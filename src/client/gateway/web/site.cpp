@@ -156,6 +156,7 @@ asio::awaitable<Response> route(const std::optional<Url>& url, const Request& re
   }
   if (url->path == "/poster") co_return co_await poster(*url, services);
   if (url->path == "/api/titles") co_return list_titles(*url, authorization, services);
+  if (url->path == "/api/guide") co_return list_programmes(*url, authorization, services);
   if (url->path == "/api/next-up") co_return co_await list_next_up(authorization, services);
   if (is_removal) co_return co_await remove_unfinished(*url, authorization, services);
   if (url->path == "/api/unfinished") {
@@ -172,8 +173,11 @@ asio::awaitable<void> serve(std::shared_ptr<Channel> channel, const Services& se
   if (co_await services.peers.accept(*channel)) co_return co_await serve_peer(*channel, services);
   if (services.tls != nullptr) co_await channel->offer_tls(*services.tls);
   boost::beast::flat_buffer input;
+  const std::function most_body_bytes = [](const Request&) -> std::size_t {
+    return kMostBodyBytes;
+  };
   for (bool keep_alive = true; keep_alive;) {
-    auto [request, failure] = co_await read_request(*channel, input, kMostBodyBytes);
+    auto [request, failure] = co_await read_request(*channel, input, most_body_bytes);
     if (is_malformed(failure)) {
       co_await send(*channel, say(http::status::bad_request, failure.message()), false);
     }
