@@ -35,9 +35,22 @@ The sweep depends on state and not on events, so nothing can be missed. Silence,
 ## Who sweeps
 
 The API's nodes, and only while some key has the scope `records`. The store's guards would have cost every cluster, or needed the cluster file to say whether anybody reads.
-A sweep rests twice as long as each request took, and then twice as long as the round. So one node asks a group for a ninth of one client's time, and the delay grows with the store rather than the load.
+A sweep rests twice as long as each request took, and then twice as long as its search. So the search takes a ninth of one client's time, and the delay grows with the store rather than the load.
+At first it rested for the whole round. With a million records to go through, the benchmark then got nothing for a minute at a time, and gave up after 229,000. Now all are issued in 396 s, at one Raft round for each pack.
+
+A page of 1,000 takes 41 ms, and one reader gets 19,996 records a second, its own parsing included. I have not profiled that. Each page asks two members for 1,000 keys, also where all are packed. No sweep has been measured beside saves.
 
 ## Tests
 
 `RecordLog.*` runs the real issuer, reader and mover over groups in memory. Between any two requests a box may report, a pack close, a slice move, or a late copy land, and a look-up may be answered from the past.
 `tests/test_api_faults.py` does the same once on real processes.
+
+I broke five rules in turn, to see whether the model could tell.
+
+| Broken | First seed that failed |
+|---|---|
+| The reader takes the word of a member that is behind | 2 |
+| A cursor is taken in a new log | 2 |
+| The head is written whatever it has become | 37 |
+| The mover leaves the log behind | 1 |
+| A record is packed before it is issued | None, at first: the model went through the packs again after every try at a move. Now 1 |
