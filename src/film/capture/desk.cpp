@@ -70,8 +70,9 @@ void refuse_a_taken_port(const Order& order, std::span<const Order> others) {
   for (const Order& other : others) {
     if (other.id() == order.id() || other.has_finished_ms()) continue;
     // A channel's programmes share its feed.
-    if (order.has_programme() && other.programme().channel() == order.programme().channel())
+    if (order.has_programme() && other.programme().channel() == order.programme().channel()) {
       continue;
+    }
     for (const Order::Feed& feed : order.feeds()) {
       const auto rival = std::ranges::find(other.feeds(), feed.recorder(), &Order::Feed::recorder);
       if (rival == other.feeds().end()) continue;

@@ -64,13 +64,14 @@ struct Channels::Snapshot {
 
 Channel::Terms checked(const std::string& name, Channel::Terms terms) try {
   constexpr std::size_t kMostNameBytes = 60;
-  if (name.size() > kMostNameBytes)
+  if (name.size() > kMostNameBytes) {
     throw Error("a channel's name has {} bytes at most", kMostNameBytes);
+  }
   store::Catalog::check_text("a channel's name", name);
   terms.set_guide_id(canonical(terms.guide_id()));
   store::Catalog::check_text("a channel's guide id", terms.guide_id());
   for (const std::string& url : terms.urls()) capture::FeedUrl::parse(url);
-  if (!(terms.keep_days() > 0 && terms.keep_days() <= kMostDaysKept)) {
+  if (std::isnan(terms.keep_days()) || terms.keep_days() <= 0 || terms.keep_days() > kMostDaysKept) {
     throw Error("a channel is kept for over 0 days, and {} at most", kMostDaysKept);
   }
   if (std::max(terms.pad_before_s(), terms.pad_after_s()) > kLongestPad) {
@@ -137,8 +138,9 @@ Taken Channels::find_taken(const Channel& channel, std::span<const Listing> list
 bool Channels::write(Stored& stored, const Channel& after, Changes changes,
                      const std::map<std::uint64_t, std::int64_t>& revisions) {
   constexpr std::size_t kAtOnce = 100;
-  if (changes.empty() && after.SerializeAsString() == stored.channel.SerializeAsString())
+  if (changes.empty() && after.SerializeAsString() == stored.channel.SerializeAsString()) {
     return true;
+  }
   std::vector<capture::StoredOrder> orders;
   for (Order& order : changes.added) {
     capture::give_id_and_key(order);

@@ -183,6 +183,7 @@ class Correction {
       return order.programme().starts_ms() == hour.starts_ms();
     };
     std::vector<const Order*> matches;
+    matches.reserve(hours.size());
     programmes_ = std::move(holes_);
     for (const Listing& hour : hours) matches.push_back(take_nearest(hour, is_that_hour));
     for (const Order* order : programmes_) drop(*order);

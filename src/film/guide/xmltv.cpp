@@ -214,7 +214,9 @@ std::string shortened(std::string_view text, std::size_t most_bytes) {
   const auto goes_on = [](char byte) { return (byte & 0xC0) == 0x80; };
   std::size_t end = std::min(text.size(), most_bytes);
   while (end > 0 && end < text.size() && goes_on(text[end])) --end;
-  return std::string(absl::StripTrailingAsciiWhitespace({text.data(), end}));
+  std::string kept(text.substr(0, end));
+  absl::StripTrailingAsciiWhitespace(&kept);
+  return kept;
 }
 
 Guide read_xmltv(std::string_view file, const std::set<std::string>& guide_ids) try {

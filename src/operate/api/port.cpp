@@ -92,8 +92,9 @@ asio::awaitable<void> Port::serve(std::shared_ptr<net::Connection> connection) {
     const std::function make_room = [&](const web::Request& head) -> std::size_t {
       try {
         if (!service_.awaits_a_file(std::chrono::steady_clock::now(), head_of(head))) return most;
-        if (files_ >= kMostFiles)
+        if (files_ >= kMostFiles) {
           throw Problem(Status::kTooMany, "{} files are being taken already", kMostFiles);
+        }
       } catch (const Problem& problem) {
         refusal = Answer::of(problem);
         return most;

@@ -45,8 +45,9 @@ std::variant<Call, Answer> Service::receive(Time now, const Request& request) co
   const Operation& operation = *match.operation;
   if (operation.scope.empty()) return answer_anybody(now, std::move(match));
   std::string key_name = gate_.admit(now, request, operation.scope);
-  if (operation.takes_a_file)
+  if (operation.takes_a_file) {
     return Call{std::move(match), Fields("", {}), std::move(key_name), request.body};
+  }
   return Call{std::move(match), Fields(request.body, operation.fields), std::move(key_name)};
 } catch (const Problem& problem) {
   return Answer::of(problem);

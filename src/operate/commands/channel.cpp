@@ -53,8 +53,9 @@ std::string read_guide_file(const std::filesystem::path& path) {
   while (file && text.size() <= guide::Guide::kMostBytes) {
     text.append(some.data(), file.read(some.data(), some.size()).gcount());
   }
-  if (!file && !file.eof())
+  if (!file && !file.eof()) {
     throw Error("cannot read {}: {}", path.string(), std::generic_category().message(errno));
+  }
   return text;
 }
 
@@ -106,8 +107,9 @@ void add_guide(CLI::App& app) {
   command.callback([=] {
     const office::Json loaded = office::load_guide(load_cluster(), read_guide_file(*path));
     if (*json) return print_json(loaded);
-    for (const office::Json& fault : loaded["left_out"])
+    for (const office::Json& fault : loaded["left_out"]) {
       fmt::print("{}\n", fault.get<std::string>());
+    }
     for (const office::Json& name : loaded["channels_not_listed"]) {
       fmt::print("The guide has no programme for the channel {}.\n", name.dump());
     }

@@ -28,9 +28,8 @@ function showPage(isReload = false) {
   byId('player').hidden = !isFilm;
   document.title = 'kvod';
   showProblem('');
-  player = isFilm
-    ? new Player(credential('token'), { title, bookmarks, memory: isReload ? memory : { ...memory, pass: null } }, goOnTo)
-    : null;
+  const entry = { title, bookmarks, memory: isReload ? memory : { ...memory, pass: null } };
+  player = isFilm ? new Player(credential('token'), entry, goOnTo) : null;
   if (!isFilm) browse();
 }
 

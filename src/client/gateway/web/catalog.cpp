@@ -182,8 +182,9 @@ Response list_programmes(const Url& url, std::string_view authorization, const S
     const bool is_next = last != nullptr && raw(last->film_key()) == after &&
                          last->airing->channel == airing.channel;
     const bool is_asked_for = airing.channel == channel && start >= from && start < until;
-    if ((is_next || is_asked_for) && titles.size() < kMostInADay)
+    if ((is_next || is_asked_for) && titles.size() < kMostInADay) {
       titles.push_back(describe(*title));
+    }
     last = title;
   }
   auto channels = nlohmann::json::array();
