@@ -169,6 +169,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [One flipped bit: compare before serving](store-audit.md)
 - [Compaction that keeps up](store-compaction.md)
 - [Restarting a second member, and moving one](store-upkeep.md)
+- [One level for the whole cluster](one-cluster-level.md)
 - [The store at ten times Friday, on paper](store-sharding.md)
 - [25,000 saves a second in one store](store-at-a-million-homes.md)
 - [Racing the stores](racing-the-stores.md)

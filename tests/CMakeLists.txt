@@ -3,8 +3,8 @@
 
 # These have no deadline to keep, so they run while the machine is busy.
 set(untimed architecture audit_checks audit_households captions check damaged_masters flash_plan
-            ingest ingest_frames ingest_pictures ingest_sound ingest_timing ingest_tracks manual
-            masters numbers open_scenarios page_model plan rates sidecars token)
+            formats ingest ingest_frames ingest_pictures ingest_sound ingest_timing ingest_tracks
+            manual masters numbers open_scenarios page_model plan rates sidecars token)
 
 # These run several clusters at once, or a crowd. Their tests may share one run, so they stay whole.
 set(wide hosts storm)

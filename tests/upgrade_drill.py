@@ -84,8 +84,8 @@ def main(old_program, folder):
             kvod(*command, env=cluster.environment, program=old_program, expect=1)
         assert (folder / "backup").read_bytes() == backup
         assert stored(cluster)[::2] == before[::2]
-    assert "5.0.0 or later" in kvod("store", "--id", 0, env=cluster.environment,
-                                    program=old_program, expect=1).stderr
+    assert "(level 1, of kvod" in kvod("store", "--id", 0, env=cluster.environment,
+                                       program=old_program, expect=1).stderr
     print("Nothing was lost, and both old boxes played on to the end.")
 
 

@@ -13,6 +13,7 @@
 #include "service/store/catalog/directory_file.h"
 #include "service/store/catalog/follower.h"
 #include "service/store/etcd/client.h"
+#include "service/store/etcd/level_keys.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/old_titles.h"
 #include "service/store/format/test_old_title.h"
@@ -41,6 +42,7 @@ Entries contents_of(const fs::path& file) {
   read_archive(file,
                [&](const std::string& key, const std::string& value) { entries[key] = value; });
   for (const auto key : {keys::kStoreName, keys::kBackedUp}) entries.erase(std::string(key));
+  entries.erase(level_key(Level::kFirst));
   upgrade_titles(entries, TitleSource::kCopy, {});
   return entries;
 }

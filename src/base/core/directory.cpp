@@ -167,6 +167,7 @@ void Directory::learn_of_servers(const Directory& newer) {
 std::size_t Directory::copies_wanted(TitleId id) const {
   const Title* title = find(id);
   std::size_t wanted = title != nullptr ? title->copies : Title::kUsualCopies;
+  if (level >= Level::kTrial && title != nullptr && !title->timeline.extent.live_since) ++wanted;
   for (const auto& [server, inventory] : inventories) {
     wanted = std::max<std::size_t>(wanted, Inventory::number_for(id, inventory->copies_asked));
   }

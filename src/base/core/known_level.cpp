@@ -74,10 +74,10 @@ void note_that_the_store_admits_us() {
   level_knowledge().admitted_until = std::chrono::steady_clock::now() + kAdmissionLasts;
 }
 
-void hear_of_peers_level(const LevelMark& mark) {
+void hear_of_peers_level(const LevelMark& mark, std::string_view peer) {
   if (mark.level <= supported_levels().newest) return;
   if (std::chrono::steady_clock::now() < level_knowledge().admitted_until.load()) return;
-  require_supported(mark, "the cluster");
+  require_supported(mark, fmt::format("the cluster, by the word of {},", peer));
 }
 
 }  // namespace kvod

@@ -36,6 +36,6 @@ void on_unsupported_level(std::function<void(const UnsupportedLevel&)> handler);
 // A peer's word stops only a process that the store has not let in for a while. Otherwise one node
 // that slept through a return to a backup would stop the whole cluster.
 void note_that_the_store_admits_us();
-void hear_of_peers_level(const LevelMark& mark);
+void hear_of_peers_level(const LevelMark& mark, std::string_view peer);
 
 }  // namespace kvod

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <utility>
 
+#include "base/core/level_headers.h"
 #include "base/tls/credentials.h"
 
 namespace kvod::http {
@@ -18,7 +19,8 @@ int note_verdict(int verified, X509_STORE_CTX* /*chain*/) {
 
 }  // namespace
 
-std::unique_ptr<httplib::Client> make_client(Address server, const KeyRing& secret) {
+std::unique_ptr<httplib::Client> make_client(Address server, const KeyRing& secret,
+                                             httplib::Headers headers) {
   std::signal(SIGPIPE, SIG_IGN);
   auto client = std::make_unique<httplib::Client>("https://" + server.to_string());
   // The library's own check wants a host's name and the system's authorities. Without it, the
@@ -27,6 +29,12 @@ std::unique_ptr<httplib::Client> make_client(Address server, const KeyRing& secr
   tls::use_credentials(client->ssl_context(), tls::derive_credentials(secret));
   SSL_CTX_set_verify(client->ssl_context(), SSL_VERIFY_PEER, note_verdict);
   client->set_tcp_nodelay(true);
+  headers.emplace(kNewestLevelHeader, newest_level_header());
+  client->set_default_headers(std::move(headers));
+  client->set_logger([server](const httplib::Request&, const httplib::Response& response) {
+    if (response.status != kUpgradeRequired) return;
+    hear_refusal_of_level(response.get_header_value(kClusterLevelHeader), server.to_string());
+  });
   return client;
 }
 

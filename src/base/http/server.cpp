@@ -7,6 +7,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <thread>
 
+#include "base/core/level_headers.h"
 #include "base/http/visit.h"
 #include "base/net/listener.h"
 #include "base/os/resources.h"
@@ -110,6 +111,19 @@ Server::Server(std::size_t threads, const tls::Credentials& credentials)
 }
 
 Server::~Server() = default;
+
+void Server::set_pre_routing_handler(HandlerWithResponse handler) {
+  httplib::Server::set_pre_routing_handler(
+      [handler = std::move(handler)](const httplib::Request& request, httplib::Response& response) {
+        const auto refusal = refusal_of_level(request.get_header_value(kNewestLevelHeader));
+        if (!refusal || !holds_secret(request)) return handler(request, response);
+        response.status = kUpgradeRequired;
+        response.set_header(kClusterLevelHeader, *refusal);
+        response.set_content(R"({"error":"it is at a level that this program does not support"})",
+                             "application/json");
+        return HandlerResponse::Handled;
+      });
+}
 
 void Server::start(Address address) { door_->open(address); }
 

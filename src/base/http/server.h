@@ -30,7 +30,8 @@ class Server final : private httplib::Server {
   using httplib::Server::Put;
   using httplib::Server::set_exception_handler;
   using httplib::Server::set_payload_max_length;
-  using httplib::Server::set_pre_routing_handler;
+  // It is not asked about a member whose program is too old for the cluster.
+  void set_pre_routing_handler(HandlerWithResponse handler);
 
   // Once the routes are added. Throws Error if it cannot listen.
   void start(Address address);

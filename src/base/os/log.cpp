@@ -66,6 +66,7 @@ class Writer {
   Writer() {
     start_thread([this] { run(); });
     std::atexit([] { instance().finish(); });
+    std::at_quick_exit([] { instance().finish(); });
   }
 
   [[noreturn]] void run() {

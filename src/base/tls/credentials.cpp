@@ -27,9 +27,8 @@ const unsigned char* bytes_of(std::string_view text) {
 }
 
 auto derive_key(const Key& secret) {
-  // A release changes this if earlier programs would misread its store. They then get no connection
-  // to the store or to any node (journal/bug-old-programs-harm-a-new-store.md).
-  constexpr std::string_view kPurpose = "kvod tls 5";
+  // Frozen. It shuts out the programs that know of no level, and the level fences all later ones.
+  constexpr std::string_view kPurpose = "kvod tls 6";
   Key seed{};
   HMAC(EVP_sha256(), secret.data(), sizeof(Key), bytes_of(kPurpose), kPurpose.size(), seed.data(),
        nullptr);

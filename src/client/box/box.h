@@ -66,6 +66,8 @@ struct Options {
   // box to these. With 0 they assume 8 times the cluster's bit rate, and 64 KB.
   std::uint32_t line_kbps = 0;
   std::uint32_t queue_kb = 0;
+  // For kvod's own gateway, which reads the catalog too, and so is fenced by the cluster's level.
+  bool is_part_of_cluster = false;
 };
 
 // How a viewing goes on in a new session, in this box or in another with the same screen's token.

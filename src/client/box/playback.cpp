@@ -1,6 +1,7 @@
 #include "client/box/playback.h"
 
 #include "base/core/footprint.h"
+#include "base/core/known_level.h"
 #include "service/sharing/streams.h"
 
 namespace kvod::box {
@@ -118,6 +119,10 @@ bool Playback::stop(Time now, const wire::Status& status) {
 }
 
 void Playback::receive(Time now, Address from, const wire::Status& status) {
+  if (status.needs_level() > 0 && options_.is_part_of_cluster) {
+    return hear_of_peers_level({Level{status.needs_level()}, status.needs_release()},
+                               from.to_string());
+  }
   if (status.has_harm_counted()) hear_of_count(status.harm_counted());
   if (!roaming_ || !roaming_->deals_with(from)) return;
   if (stop(now, status)) return;

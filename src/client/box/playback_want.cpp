@@ -1,4 +1,5 @@
 // The part of a Playback that describes the viewing to nodes.
+#include "base/core/program.h"
 #include "client/box/playback.h"
 
 namespace kvod::box {
@@ -83,6 +84,7 @@ wire::Want Playback::make_want() const {
   want.set_start_ms(start_ms_);
   want.set_line_kbps(options_.line_kbps);
   want.set_queue_kb(options_.queue_kb);
+  if (options_.is_part_of_cluster) want.set_newest_level(raw(supported_levels().newest));
   if (playout_.stalls() + playout_.gap_frames() + breaker_.trips() > 0) {
     *want.mutable_harm() = harm();
     *want.mutable_harm_counted() = harm_counted_;

@@ -231,6 +231,7 @@ void Bay::install_box(Slot& slot, bool is_newcomer) {
   slot.options.access_nodes = rack_.access_nodes();
   slot.options.hub = rack_.hub_;
   slot.options.owner_proves_play = true;
+  slot.options.is_part_of_cluster = true;
   slot.options.on_failure = [&slot](const std::exception& error) { slot.fail(error.what()); };
   slot.set_top.emplace(udp_, rack_.cluster_, slot.options, slot);
   slot.spent = false;

@@ -8,6 +8,7 @@
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
 
+#include "base/core/level_headers.h"
 #include "base/tls/credentials.h"
 #include "client/gateway/channel.h"
 
@@ -101,6 +102,7 @@ asio::awaitable<std::optional<Peers::Reply>> Peers::try_exchange(std::size_t pee
 
 // A connection that was kept may be to a peer that has restarted since.
 asio::awaitable<std::optional<Peers::Reply>> Peers::exchange(std::size_t peer, Request request) {
+  request.set(kNewestLevelHeader, newest_level_header());
   if (std::unique_ptr<Line> kept = take_idle(peer)) {
     std::optional<Reply> reply = co_await try_exchange(peer, std::move(kept), request);
     if (reply) co_return reply;

@@ -30,7 +30,8 @@ box::Options box_options(const cluster::Cluster& cluster, const SetTop::Options&
           .passes_film_on_clear = options.passes_film_on_clear,
           .video = options.video,
           .line_kbps = options.line_kbps,
-          .queue_kb = options.queue_kb};
+          .queue_kb = options.queue_kb,
+          .is_part_of_cluster = options.is_part_of_cluster};
 }
 
 std::unique_ptr<wire::Network> emulate(const std::optional<line::Impairment>& impairment,

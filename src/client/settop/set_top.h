@@ -24,6 +24,7 @@ class SetTop {
     std::optional<box::Decoder> decoder;
     bool owner_names_place = false;
     bool owner_proves_play = false;
+    bool is_part_of_cluster = false;
     bool waits_at_end = false;
     bool takes_no_newcomer = false;
     bool passes_film_on_clear = false;

@@ -6,12 +6,12 @@
 namespace kvod::recording {
 
 RemoteLog::RemoteLog(ServerId id, Address server, const auth::Keys& keys, Duration patience)
-    : http_(http::make_client(replication::film_address(server), auth::admin_secret(keys))) {
+    : http_(http::make_client(replication::film_address(server), auth::admin_secret(keys),
+                              {{replication::kServerHeader, std::to_string(raw(id))}})) {
   http_->set_connection_timeout(patience);
   http_->set_read_timeout(patience);
   http_->set_write_timeout(patience);
   http_->set_tcp_nodelay(true);
-  http_->set_default_headers({{replication::kServerHeader, std::to_string(raw(id))}});
 }
 
 RemoteLog::~RemoteLog() = default;

@@ -19,10 +19,11 @@ std::string path_of(TitleId title) { return "/films/" + media::to_hex(title); }
 
 Peer::Peer(Address server, const auth::Keys& keys, std::optional<ServerId> id)
     : name_(film_address(server).to_string()),
-      http_(http::make_client(film_address(server), auth::admin_secret(keys))) {
+      http_(http::make_client(
+          film_address(server), auth::admin_secret(keys),
+          id ? httplib::Headers{{kServerHeader, std::to_string(raw(*id))}} : httplib::Headers())) {
   http_->set_connection_timeout(kPatience);
   http_->set_write_timeout(1min);
-  if (id) http_->set_default_headers({{kServerHeader, std::to_string(raw(*id))}});
 }
 
 Peer::~Peer() = default;

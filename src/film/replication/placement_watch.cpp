@@ -29,7 +29,8 @@ void add_what_only_one_says(const Inventory& one, const Inventory& other,
 std::vector<TitleId> PlacementWatch::affected(const Directory& directory,
                                               std::span<const TitleId> changed) {
   absl::flat_hash_set<TitleId> titles(changed.begin(), changed.end());
-  bool ranks_changed = servers_ != directory.servers || sites_ != directory.sites;
+  bool ranks_changed =
+      level_ != directory.level || servers_ != directory.servers || sites_ != directory.sites;
   for (const auto& [server, address] : directory.servers) {
     const Inventory& before = inventory_of(server, inventories_);
     const Inventory& now = inventory_of(server, directory.inventories);
@@ -41,6 +42,7 @@ std::vector<TitleId> PlacementWatch::affected(const Directory& directory,
   if (ranks_changed) {
     for (const auto& [id, title] : directory.titles()) titles.insert(id);
   }
+  level_ = directory.level;
   servers_ = directory.servers;
   sites_ = directory.sites;
   inventories_ = directory.inventories;

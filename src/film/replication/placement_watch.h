@@ -11,10 +11,12 @@ namespace kvod::replication {
 class PlacementWatch {
  public:
   // `changed` names the titles that were put or erased since the last call. The result has each
-  // title once, and has every title only if a server has come, gone, moved or changed its standing.
+  // title once, and has every title only if the level has risen, or a server has come, gone, moved
+  // or changed its standing.
   std::vector<TitleId> affected(const Directory& directory, std::span<const TitleId> changed);
 
  private:
+  Level level_ = Level::kFirst;
   std::map<ServerId, Address> servers_;
   std::map<ServerId, std::string> sites_;
   std::map<ServerId, std::shared_ptr<const Inventory>> inventories_;

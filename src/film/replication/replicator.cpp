@@ -36,8 +36,9 @@ void scrub(media::AssetFolder& assets, Throttle& throttle) {
   }
 }
 
-// Copies the servers, and what `from` says of these titles.
+// Copies the level, the servers, and what `from` says of these titles.
 void copy_part(const Directory& from, std::span<const TitleId> titles, Directory& to) {
+  to.level = from.level;
   to.servers = from.servers;
   to.sites = from.sites;
   to.inventories = from.inventories;

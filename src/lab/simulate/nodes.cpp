@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/core/program.h"
 #include "lab/history/outage.h"
 #include "lab/scenario/service_group_map.h"
 #include "protocol/transport/send/lane_set.h"
@@ -72,7 +73,7 @@ class ServerNode final : public Node {
                                 .seed = seed,
                                 .restarted = restarted,
                                 .lanes = &*lanes_};
-    host_.start(server_.emplace(config, world_.directory, port_, disk_));
+    host_.start(server_.emplace(config, directory(), port_, disk_));
   }
 
   void halt() override { server_.reset(); }
@@ -145,7 +146,7 @@ class AccessNode final : public Node, private store::SessionStore {
                                 .lanes = &*lanes_};
     drive_.remount();
     counted_ = {};
-    host_.start(node_.emplace(config, world_.directory, port_, static_cast<SessionStore&>(*this)));
+    host_.start(node_.emplace(config, directory(), port_, static_cast<SessionStore&>(*this)));
   }
 
   void halt() override { node_.reset(); }
@@ -232,6 +233,7 @@ World::World(const Scenario& scenario)
           },
           scenario.seed) {
   directory = scenario.cluster.directory();
+  directory.level = supported_levels().oldest;
   for (const Title& title : films.titles()) directory.put(title);
   for (int index = 0; index < scenario.cluster.servers; ++index) {
     directory.servers[static_cast<ServerId>(index)] = address_of({Role::kServer, index});
@@ -254,6 +256,17 @@ Node::Node(World& world, NodeName name)
   if (const auto speed = world.scenario.cluster.cpu_speed) host_.limit_speed(*speed);
   lanes_.emplace(world.scheduler, host_, port_, count_lanes(world.scenario, name.role),
                  Random(~world.scenario.seed, address_of(name).ip));
+  if (supported_levels().newest > supported_levels().oldest) draw_raise();
+}
+
+// Any node may hear of the raise at any time, or not before the end.
+void Node::draw_raise() {
+  constexpr double kLatestShareOfRun = 1.2;
+  own_directory_ = world_.directory;
+  Random random(mix(world_.scenario.seed), address_of(name_).ip);
+  const Seconds when = random.between(0, kLatestShareOfRun * world_.scenario.duration);
+  world_.scheduler.after(to_duration(when),
+                         [this] { own_directory_->level = supported_levels().newest; });
 }
 
 void Node::weigh(Duration busy_before) {

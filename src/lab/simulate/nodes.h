@@ -70,6 +70,9 @@ class Node {
   // Adds to `usage_` and to the world's counters all that the logic has counted since last time.
   virtual void collect() = 0;
 
+  // The world's, but with the level that this node has heard of.
+  const Directory& directory() const { return own_directory_ ? *own_directory_ : world_.directory; }
+
   // How much a running total of this life has grown since it was last given.
   std::uint64_t growth(std::string_view name, std::uint64_t total);
   // The same, which it also adds to the world's counters.
@@ -84,6 +87,9 @@ class Node {
   history::Usage usage_;
 
  private:
+  void draw_raise();
+
+  std::optional<Directory> own_directory_;  // only in a program that has two levels
   int kills_ = 1;
   double last_streams_ = 0;
   Duration busy_reported_{};

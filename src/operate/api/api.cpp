@@ -10,6 +10,7 @@
 #include "operate/api/stored_keys.h"
 #include "operate/cluster/credentials.h"
 #include "operate/cluster/process.h"
+#include "operate/cluster/program_status.h"
 #include "operate/upkeep/survey.h"
 #include "service/store/subscribers/issuing.h"
 
@@ -44,9 +45,9 @@ Json describe_troubles(const Gate& gate, const Backend& backend, const std::stri
               {"healthy", why == nullptr},
               {"trouble", why == nullptr ? Json() : why},
               {"has_catalog", backend.has_directory()},
-              {"version", KVOD_VERSION},
               {"key_fingerprint", fingerprint}};
   status.update(Json(drain));
+  status.update(Json(cluster::program_status()));
   return status;
 }
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/core/error.h"
+#include "base/core/known_level.h"
 #include "base/http/client.h"
 #include "base/os/descriptor.h"
 #include "operate/cluster/drain_switch.h"
@@ -35,8 +36,10 @@ nlohmann::json answer_of(const Node& node, const httplib::Result& result) {
 }
 
 nlohmann::json give_order(const Node& node, const KeyRing& secret, const std::string& path) {
-  const std::string proof =
-      DrainSwitch::prove(secret, ask_troubles(node).value("challenge", ""), path);
+  const nlohmann::json status = ask_troubles(node);
+  hear_of_peers_level({status.value("level", Level::kFirst), status.value("version", "")},
+                      node.name.to_string());
+  const std::string proof = DrainSwitch::prove(secret, status.value("challenge", ""), path);
   httplib::Client client("http://" + node.health_address().to_string());
   return answer_of(
       node, impatient(client).Post(path, {{DrainSwitch::kProofHeader, proof}}, "", "text/plain"));

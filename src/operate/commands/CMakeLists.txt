@@ -19,7 +19,6 @@ kvod_library(commands USES
   absl::time
   spdlog::spdlog
 )
-target_compile_definitions(kvod_commands PUBLIC KVOD_VERSION="${PROJECT_VERSION}")
 
 add_executable(kvod main.cpp)
 target_link_libraries(kvod kvod_commands)

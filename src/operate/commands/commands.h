@@ -19,6 +19,7 @@ void add_titles(CLI::App& app);
 void add_flash(CLI::App& app);
 void add_backup(CLI::App& app);
 void add_restore(CLI::App& app);
+void add_upgrade(CLI::App& app);
 void add_token(CLI::App& app);
 void add_subscriber(CLI::App& app);
 void add_records(CLI::App& app);

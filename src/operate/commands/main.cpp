@@ -3,6 +3,8 @@
 #include <cstdio>
 
 #include "base/core/error.h"
+#include "base/core/known_level.h"
+#include "base/core/program.h"
 #include "base/os/log.h"
 #include "base/os/write_error.h"
 #include "operate/commands/commands.h"
@@ -14,9 +16,13 @@ const char* malloc_conf = "narenas:1,metadata_thp:auto";
 
 namespace {
 
+void report(const std::exception& error) {
+  kvod::os::log(std::string("kvod: ") + error.what() + '\n');
+}
+
 int run(int argc, char** argv) {
   CLI::App app{"Video on demand over shared multicast streams", "kvod"};
-  app.set_version_flag("--version", "kvod " KVOD_VERSION);
+  app.set_version_flag("--version", fmt::format("kvod {}", kvod::program_release()));
   app.require_subcommand(0, 1);  // none is allowed here, so that a misspelt one is named
   kvod::commands::add_up(app);
   kvod::commands::add_nodes(app);
@@ -30,6 +36,7 @@ int run(int argc, char** argv) {
   kvod::commands::add_flash(app);
   kvod::commands::add_backup(app);
   kvod::commands::add_restore(app);
+  kvod::commands::add_upgrade(app);
   kvod::commands::add_token(app);
   kvod::commands::add_subscriber(app);
   kvod::commands::add_records(app);
@@ -63,9 +70,13 @@ int run(int argc, char** argv) {
 int main(int argc, char** argv) {
   try {
     spdlog::default_logger_raw();  // built before any thread starts, for ThreadSanitizer's sake
+    kvod::on_unsupported_level([](const kvod::Error& error) {
+      report(error);
+      std::quick_exit(1);
+    });
     return run(argc, argv);
   } catch (const std::exception& error) {
-    kvod::os::log(std::string("kvod: ") + error.what() + '\n');
+    report(error);
     return dynamic_cast<const kvod::UsageError*>(&error) != nullptr ? 2 : 1;
   }
 }

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "base/core/error.h"
+#include "base/core/known_level.h"
 #include "client/gateway/gateway.h"
 #include "lab/hosts/test_bench.h"
 #include "operate/api/api.h"
@@ -26,6 +27,11 @@ void add_node_command(CLI::App& app, const std::string& name, const std::string&
     if (command.count("--id") == 0) throw CLI::RequiredError("--id");
     daemon::log_as_json(fmt::format("{}:{}", name, *id));
     std::signal(SIGPIPE, SIG_IGN);
+    // Every node is made to be killed at any moment.
+    on_unsupported_level([](const Error& error) {
+      spdlog::error("{}", error.what());
+      std::quick_exit(1);
+    });
     try {
       run(load_cluster(), *id);
     } catch (const std::exception& error) {

@@ -80,6 +80,7 @@ void LiveDirectory::take_back_peers(Time now) {
 }
 
 void LiveDirectory::merge(const std::vector<TitleId>& titles) {
+  directory_.level = stored_.level;
   directory_.servers = stored_.servers;
   directory_.servers.insert(expected_.servers.begin(), expected_.servers.end());
   directory_.learn_of_servers(stored_);

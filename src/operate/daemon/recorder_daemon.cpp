@@ -5,6 +5,7 @@
 #include "film/capture/recorder.h"
 #include "film/guide/channels.h"
 #include "operate/cluster/credentials.h"
+#include "operate/cluster/program_status.h"
 #include "operate/daemon/admin_server.h"
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/trouble_log.h"
@@ -84,18 +85,19 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
     const auto covers = recorder.covers();
     rusage used{};
     getrusage(RUSAGE_SELF, &used);
-    return {{"node", node.name.to_string()},
-            {"role", cluster::facts_of(node.name.role).name},
-            {"version", KVOD_VERSION},
-            {"healthy", own.has_read_orders},
-            {"trouble", own.has_read_orders ? Json() : Json("waiting for the store")},
-            {"troubles", troubles()},
-            {"uptime_s", to_seconds(now - started)},
-            {"cpu_s", 1.0 * std::clock() / CLOCKS_PER_SEC},
-            {"peak_memory_bytes", used.ru_maxrss * 1024},
-            {"recorders_counted_on", own.counted_on},
-            {"covers", covers ? Json(*covers) : Json()},
-            {"recordings", describe_recordings(own)}};
+    Json all{{"node", node.name.to_string()},
+             {"role", cluster::facts_of(node.name.role).name},
+             {"healthy", own.has_read_orders},
+             {"trouble", own.has_read_orders ? Json() : Json("waiting for the store")},
+             {"troubles", troubles()},
+             {"uptime_s", to_seconds(now - started)},
+             {"cpu_s", 1.0 * std::clock() / CLOCKS_PER_SEC},
+             {"peak_memory_bytes", used.ru_maxrss * 1024},
+             {"recorders_counted_on", own.counted_on},
+             {"covers", covers ? Json(*covers) : Json()},
+             {"recordings", describe_recordings(own)}};
+    all.update(cluster::program_status());
+    return all;
   };
 
   io::Loop loop;
@@ -107,7 +109,7 @@ void run_recorder(const cluster::Cluster& cluster, std::uint32_t id) {
   look.set(started);
   const io::StopSignals signals(loop, [&](Time) { loop.stop(); });
   const AdminServer admin(node.second_address(), keys, {loop, status});
-  spdlog::info("kvod {} records feeds, with administration at http://{}", KVOD_VERSION,
+  spdlog::info("kvod {} records feeds, with administration at http://{}", program_release(),
                node.second_address().to_string());
   loop.run();
   spdlog::info("stopped");

@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "base/core/program.h"
 #include "base/io/udp.h"
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/admin_server.h"
@@ -45,7 +46,7 @@ void run_relay(const cluster::Cluster& cluster, std::uint32_t id) {
     const bool is_joined = now > started + kTimeToBeJoined;
     return {{"node", name.to_string()},
             {"role", cluster::facts_of(name.role).name},
-            {"version", KVOD_VERSION},
+            {"version", program_release()},
             {"healthy", is_joined},
             {"trouble", is_joined ? Json() : Json("its members are still joining")},
             {"troubles", network.troubles()},

@@ -9,6 +9,7 @@
 #include "base/io/huge_heap.h"
 #include "base/os/entropy.h"
 #include "base/os/resources.h"
+#include "operate/cluster/program_status.h"
 #include "operate/daemon/admin_server.h"
 #include "protocol/transport/send/lane_set.h"
 
@@ -152,7 +153,7 @@ void Shell::run(Service& service) {
       node.second_address(), keys,
       {loop_, [&](Time now) { return status(service, now); }, &directory(), &service});
 
-  spdlog::info("kvod {} is at UDP {}, with administration at http://{}", KVOD_VERSION,
+  spdlog::info("kvod {} is at UDP {}, with administration at http://{}", program_release(),
                node.address.to_string(), node.second_address().to_string());
   loop_.run();
   spdlog::info("stopped");
@@ -166,7 +167,6 @@ Json Shell::status(const Service& service, Time now) const {
   status["budget"]["stream_bytes_per_s"] = bytes_per_s(cluster.budgets.bitrate_kbps);
   status.update({{"node", node.name.to_string()},
                  {"role", cluster::facts_of(node.name.role).name},
-                 {"version", KVOD_VERSION},
                  {"incarnation", fmt::format("{:016x}", incarnation)},
                  {"healthy", status.at("trouble").is_null()},
                  {"troubles", troubles(service, now)},
@@ -177,6 +177,7 @@ Json Shell::status(const Service& service, Time now) const {
                  {"titles", directory().titles().size()},
                  {"streams_sent", streams_sent_},
                  {"udp", udp_.counters()}});
+  status.update(cluster::program_status());
   if (node.name.role == Role::kAccess) status["merging_s"] = merging_;
   for (const Address relay : udp_.silent_relays()) {
     status["silent_relays"].push_back(relay.to_string());

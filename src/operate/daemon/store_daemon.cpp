@@ -6,6 +6,7 @@
 #include "operate/cluster/credentials.h"
 #include "operate/daemon/daemon.h"
 #include "service/store/catalog/silence_watch.h"
+#include "service/store/level/store_level.h"
 #include "service/store/member/member.h"
 #include "service/store/moves/rebalance.h"
 #include "service/store/subscribers/expiry.h"
@@ -32,6 +33,8 @@ void run_store_member(const cluster::Cluster& cluster, std::uint32_t id) {
   });
   const std::jthread expiry(
       [&](const std::stop_token& ended) { store::run_expiry(config, place, ended); });
+  const std::jthread leveling(
+      [&](const std::stop_token& ended) { store::keep_level(config, ended); });
   const std::jthread forgetting(
       [&](const std::stop_token& ended) { store::run_forgetting(config, ended); });
   const std::jthread settling(

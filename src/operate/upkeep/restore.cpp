@@ -9,6 +9,7 @@
 #include "film/replication/peer.h"
 #include "operate/cluster/credentials.h"
 #include "operate/upkeep/survey.h"
+#include "operate/upkeep/upgrade.h"
 #include "service/store/backup/offers.h"
 #include "service/store/catalog/attached.h"
 #include "service/store/catalog/catalog.h"
@@ -141,6 +142,7 @@ Restoration restore(const cluster::Cluster& cluster,
     review_orders();
     done.without_attachments = bring_back_attachments(cluster, [](const Title&) { return true; });
   }
+  regain_level(cluster, statuses);
   std::ranges::copy(off, std::back_inserter(done.restored.unheard));
   if (!every_server_runs) return done;
   if (const auto directory = read_with_every_server(cluster)) hold_against_disks(*directory, done);

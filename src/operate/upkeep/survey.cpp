@@ -11,8 +11,10 @@
 #include "film/guide/channels.h"
 #include "film/guide/outlook.h"
 #include "operate/cluster/credentials.h"
+#include "operate/cluster/program_status.h"
 #include "operate/upkeep/quality.h"
 #include "operate/upkeep/site_loss.h"
+#include "operate/upkeep/upgrade.h"
 #include "service/store/catalog/catalog.h"
 #include "service/store/etcd/agreed_clock.h"
 #include "service/store/etcd/announced_groups.h"
@@ -46,7 +48,10 @@ Json status_of(const cluster::Cluster& cluster, const std::vector<store::MemberH
     status["troubles"].push_back(
         {{"kind", "address_differs"}, {"sentence", sentence}, {"fault", false}});
   }
-  if (member.guard) status["compaction_s"] = member.guard->compaction_s;
+  if (const auto& guard = member.guard) {
+    status["compaction_s"] = guard->compaction_s;
+    status.update(cluster::program_status(guard->release, guard->supported_levels, guard->level));
+  }
   if (member.answers) {
     status.update({{"leads", member.leads}, {"database_bytes", member.database_bytes}});
   }
@@ -96,22 +101,29 @@ Json judged(Json node) {
   return node;
 }
 
-// Gateways before 5.0.0 do not say which release they are of.
-Json of_this_release(Json answer) {
+// A port in the clear answers whatever its release. Gateways before 5.0.0 do not say which.
+Json program_in(const Json& answer) {
   const std::string version = answer.value("version", "4.0.0 or earlier");
-  if (version != KVOD_VERSION) {
-    throw Error("runs kvod {}, and this command is of {}", version, KVOD_VERSION);
+  if (!answer.contains("level")) {
+    throw Error("runs kvod {}, which knows of no cluster level and cannot take part", version);
   }
-  return answer;
+  return cluster::program_status(version, {answer["oldest_level"], answer["newest_level"]},
+                                 answer["level"]);
 }
 
 // A gateway's /health fails with its hub too, but the hub's own nodes are to be blamed for that.
 Json status_of_public(const Node& node) {
   if (!cluster::ask_health(node).has_value()) throw Error("does not answer");
-  const Json answer = of_this_release(cluster::ask_troubles(node));
-  if (answer.value("draining", false)) throw Error("draining");
-  if (!answer.value("has_catalog", true)) throw Error("waiting for the store");
-  return judged({{"healthy", true}, {"troubles", answer["troubles"]}});
+  const Json answer = cluster::ask_troubles(node);
+  Json status = program_in(answer);
+  const auto unfit = [&](const char* why) {
+    status.update({{"healthy", false}, {"trouble", why}});
+    return status;
+  };
+  if (answer.value("draining", false)) return unfit("draining");
+  if (!answer.value("has_catalog", true)) return unfit("waiting for the store");
+  status.update({{"healthy", true}, {"troubles", answer["troubles"]}});
+  return judged(std::move(status));
 }
 
 // The operator's machine need not reach a relay, so the nodes that use it are asked.
@@ -294,9 +306,7 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
     if (node.name.role == Role::kStore) {
       return judged(status_of(cluster, groups[node.group].members, node));
     }
-    if (!cluster::is_public(node)) {
-      return judged(of_this_release(admin.get(node, "/status", {{"screens", "1"}})));
-    }
+    if (!cluster::is_public(node)) return judged(admin.get(node, "/status", {{"screens", "1"}}));
     return status_of_public(node);
   });
   std::ranges::move(ask_all(cluster.all(Role::kRelay),
@@ -316,6 +326,9 @@ Json survey(const cluster::Cluster& cluster, Duration member_patience) {
               {"plant_streams", streams["access"]},
               {"nodes", nodes}};
   survey.update(quality_of(nodes));
+  if (const std::string notice = upgrade_notice(survey["nodes"]); !notice.empty()) {
+    survey["upgrade"] = notice;
+  }
   return survey;
 }
 
@@ -364,6 +377,7 @@ std::string survey_text(const Json& survey) {
     text += sentences;
   }
   if (survey.contains("trouble")) text += survey["trouble"].get<std::string>() + '\n';
+  if (survey.contains("upgrade")) text += survey["upgrade"].get<std::string>() + '\n';
   if (survey.contains("store_groups")) text += shares_text(survey["store_groups"]);
   for (const Json& warning : survey.value("warnings", Json::array())) {
     text += warning.get<std::string>() + '\n';

@@ -14,7 +14,7 @@ namespace kvod::wire {
 // the wire, so those have a version of their own, which moves only when their layout does.
 // So have the links between nodes, which can then change without a change to any box.
 inline constexpr std::uint8_t kVersion = 3;
-inline constexpr std::uint8_t kLinkVersion = 5;
+inline constexpr std::uint8_t kLinkVersion = 6;  // frozen: the cluster's level has its job
 inline constexpr std::uint8_t kMediaVersion = 1;
 enum class Kind : std::uint8_t { kMedia = 1, kLink = 2, kSession = 3, kBeacon = 4, kRelay = 5 };
 constexpr std::uint8_t version_of(Kind kind) {

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/core/known_level.h"
 #include "service/access/beacon.h"
 #include "service/access/damage_reports.h"
 #include "service/access/desk.h"
@@ -314,6 +315,17 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     if (!governor_.admits_newcomers()) ++counters_["beats_without_time"];
   }
 
+  // A gateway that is cut from the store learns only so that its program is too old.
+  bool refuses_for_level(const auth::Caller& caller, const wire::Want& want) {
+    if (want.newest_level() == 0 || Level{want.newest_level()} >= directory_.level) return false;
+    wire::ToBox refusal;
+    refusal.mutable_status()->set_session(want.session());
+    refusal.mutable_status()->set_needs_level(raw(directory_.level));
+    refusal.mutable_status()->set_needs_release(known_mark().release);
+    boxes_.send(caller, refusal);
+    return true;
+  }
+
   void answer(Time now, const auth::Caller& caller, const wire::FromBox& message) {
     switch (message.body_case()) {
       case wire::FromBox::kDescribe:
@@ -326,6 +338,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         return desk_.save(now, caller, message.save(),
                           sessions().find(caller.claim.screen_id()) != nullptr);
       case wire::FromBox::kWant:
+        if (refuses_for_level(caller, message.want())) return;
         if (message.want().film_damaged()) hear_of_damage(now, caller, message.want());
         return sessions_.want(now, caller, message.want(), accepts(now, message.want()));
       case wire::FromBox::kCheckIn:

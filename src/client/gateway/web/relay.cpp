@@ -11,6 +11,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 
+#include "base/core/level_headers.h"
 #include "base/io/loop.h"
 #include "base/os/entropy.h"
 #include "client/gateway/hls/sessions.h"
@@ -287,6 +288,8 @@ asio::awaitable<void> serve_peer(Channel& channel, const Services& services) {
     http::request_parser<Request::body_type> parser;
     parser.header_limit(kMostHeadBytes);
     co_await http::async_read(channel, input, parser, asio::use_awaitable);
+    // To a gateway that is too old this one is silent. The access nodes tell it why.
+    if (refusal_of_level(parser.get()[kNewestLevelHeader])) co_return;
     Response response = co_await answer_peer(parser.get(), channel, services);
     response.head_only = parser.get().method() == http::verb::head;
     channel.close_after(Peers::kLongestIdle);

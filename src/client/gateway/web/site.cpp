@@ -18,6 +18,7 @@
 #include "client/gateway/web/metrics.h"
 #include "client/gateway/web/player.h"
 #include "client/gateway/web/relay.h"
+#include "operate/cluster/program_status.h"
 #include "operate/daemon/trouble_log.h"
 
 namespace kvod::gateway::web {
@@ -104,8 +105,8 @@ nlohmann::json status_of(const Services& services) {
                  {"trouble", why == nullptr ? nlohmann::json() : why},
                  {"players", players},
                  {"has_catalog", services.library.is_loaded()},
-                 {"version", KVOD_VERSION},
                  {"key_fingerprint", auth::fingerprint(services.keys.get())}});
+  status.update(cluster::program_status());
   return status;
 }
 

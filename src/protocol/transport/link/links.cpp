@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "base/core/known_level.h"
+#include "base/core/program.h"
 #include "protocol/wire/message.h"
 
 namespace kvod::transport {
@@ -128,6 +130,35 @@ void Links::review(Time now, const Directory& directory) {
     standing_ = Standing::kSound;
   }
   fit_rests(now, directory);
+  follow_level(directory.level);
+}
+
+void Links::follow_level(Level level) {
+  if (std::exchange(level_, level) == level) return;
+  for (const auto& [id, peer] : peers_) greet(id);
+}
+
+void Links::greet(PeerId peer) {
+  if (level_ < Level::kTrial) return;
+  wire::link::Message message;
+  message.set_trial_greeting(true);
+  send(peer, std::move(message));
+}
+
+// A node that is cut from the store learns only here that its program is too old. A refusal is a
+// frame of no link, and is never answered.
+bool Links::shares_level(Address from, const wire::link::Frame& frame) {
+  const bool is_refusal = frame.incarnation() == 0 && !frame.needs_release().empty();
+  if (const Level theirs{frame.level()}; is_refusal || theirs > supported_levels().newest) {
+    if (!frame.needs_release().empty()) {
+      hear_of_peers_level({theirs, frame.needs_release()}, from.to_string());
+    }
+    return false;
+  }
+  if (std::max(Level{frame.newest_level()}, Level::kFirst) >= level_) return true;
+  wire::link::Frame refusal;
+  put_on_the_wire(from, refusal, true);
+  return false;
 }
 
 void Links::fit_rests(Time now, const Directory& directory) {
@@ -204,6 +235,10 @@ void Links::receive(Time now, Address from, ByteView datagram) {
     ++counters_["link_rejected"];
     return;
   }
+  if (!shares_level(from, frame)) {
+    ++counters_["link_of_another_level"];
+    return;
+  }
   // A node may keep its timers and still be slow to read what its peers send.
   longest_unread_ = std::max(longest_unread_, now - network_.arrival(now));
   Peer& peer = meet(now, frame.sender(), from);
@@ -271,6 +306,7 @@ void Links::doubt(Time now, Peer& suspect) {
 }
 
 void Links::deliver(Time now, PeerId peer, const wire::link::Message& message) {
+  if (message.has_trial_greeting()) return void(++counters_["trial_greetings"]);
   if (message.has_suspect()) return spread_doubt(now, message.suspect());
   if (!message.has_doubt()) return listener_.message(now, peer, message);
   if (const auto found = peers_.find(message.doubt()); found != peers_.end()) {
@@ -293,6 +329,7 @@ void Links::carry_out(Time now, Peer& peer, Link::Outcome outcome) {
   if (outcome.came_up) {
     ++count_up_;
     listener_.link_up(now, peer.id);
+    greet(peer.id);
   }
   if (outcome.echo && peer.link.up()) listener_.echoed(now, peer.id, *outcome.echo);
   for (const auto& message : outcome.messages) deliver(now, peer.id, message);
@@ -324,10 +361,21 @@ void Links::transmit(Time now, const Peer& peer, wire::link::Frame& frame) {
   const std::int64_t late = (network_.departure(now) - now).count();
   frame.set_sent_ns(frame.sent_ns() + late);
   frame.set_echo_held_ns(frame.echo_held_ns() + late);
+  put_on_the_wire(peer.address, frame, !peer.link.up());
+}
+
+void Links::put_on_the_wire(Address to, wire::link::Frame& frame, bool names_release) {
   frame.set_sender(self_);
+  if (const Level newest = supported_levels().newest; newest > Level::kFirst) {
+    frame.set_newest_level(raw(newest));
+  }
+  if (level_ > Level::kFirst) {
+    frame.set_level(raw(level_));
+    if (names_release) frame.set_needs_release(known_mark().release);
+  }
   Bytes datagram = wire::framed(wire::Kind::kLink, frame);
   signer_.sign(datagram);
-  network_.send(peer.address, datagram);
+  network_.send(to, datagram);
 }
 
 bool Links::is_up(PeerId peer) const {

@@ -45,7 +45,8 @@ class Links {
   // Starts calling a peer. One that calls us needs no introduction, as it holds the cluster's key.
   void call(Time now, PeerId peer, Address address);
 
-  // Every 50 ms, and any delay counts as lateness. Fits the rests to the cluster's size.
+  // Every 50 ms, and any delay counts as lateness. Fits the rests to the cluster's size, and
+  // takes its level.
   void review(Time now, const Directory& directory);
   // The node is so far behind with its work, and its peers are told.
   void note_lag(Time now, Duration lag);
@@ -115,6 +116,10 @@ class Links {
   void spread_doubt(Time now, PeerId suspect);
   void doubt(Time now, Peer& suspect);
   void transmit(Time now, const Peer& peer, wire::link::Frame& frame);
+  void put_on_the_wire(Address to, wire::link::Frame& frame, bool names_release);
+  bool shares_level(Address from, const wire::link::Frame& frame);
+  void follow_level(Level level);
+  void greet(PeerId peer);
 
   PeerId self_;
   auth::LinkSigner signer_;
@@ -124,6 +129,7 @@ class Links {
   Counters& counters_;
   Agenda<Peer> agenda_;
   std::map<PeerId, Peer> peers_;
+  Level level_ = Level::kFirst;
   std::size_t count_up_ = 0;
   Duration rest_{};
   bool rests_fit_ = true;  // the links that are up

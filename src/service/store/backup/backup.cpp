@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "base/core/program.h"
 #include "base/os/entropy.h"
 #include "service/store/backup/archive.h"
 #include "service/store/backup/batches.h"
@@ -14,6 +15,7 @@
 #include "service/store/etcd/router.h"
 #include "service/store/etcd/store_name.h"
 #include "service/store/format/keys.h"
+#include "service/store/level/store_level.h"
 #include "service/store/sessions/pack.h"
 #include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/forgetting.h"
@@ -28,9 +30,10 @@ namespace fs = std::filesystem;
 constexpr Duration kPatience = std::chrono::seconds(15);
 
 // A backup of 5.0.0 or later begins with the name of its store, and its own date. One of several
-// groups lists them too.
+// groups lists them too. Its levels follow.
 bool is_of_the_origin(const std::string& key) {
-  return key == keys::kStoreName || key == keys::kBackedUp || key == keys::kGroups;
+  return key == keys::kStoreName || key == keys::kBackedUp || key == keys::kGroups ||
+         key.starts_with(kLevelKeys);
 }
 
 // The catalog is merged with what is newer. Whatever else a backup holds is put back as it is.
@@ -60,6 +63,7 @@ class Tally {
   }
 
   const BackupContents& contents() const { return contents_; }
+  const LevelMarks& levels() const { return levels_; }
   Date latest() const { return latest_; }  // of any place or bookmark
 
  private:
@@ -76,6 +80,11 @@ class Tally {
       decode_at(key, value, decode_report);
     } else if (key.starts_with(keys::kAttached)) {
       decode_at(key, value, decode_attachment);
+    } else if (key.starts_with(kLevelKeys)) {
+      levels_.push_back(mark_in({key, value}));
+      if (levels_.back().level > supported_levels().newest) {
+        require_supported(levels_.back(), "the backup");
+      }
     } else if (key == keys::kBackedUp) {
       decode_at(key, value, decode_date);
     } else if (is_of_the_catalog(key)) {
@@ -90,6 +99,7 @@ class Tally {
   BackupContents contents_;
   std::set<TitleId> titles_;  // in the midst of an upgrade, each is there in both forms
   Date latest_;
+  LevelMarks levels_;
   std::string pack_;  // that the last loose keys belong to
   std::set<std::string> loose_;
 };
@@ -359,6 +369,17 @@ void await_other_groups(const StoreConfig& config) {
   }
 }
 
+// Before any of its data. Data from before the program's oldest level is converted as it is read.
+void admit_levels_of_backup(const StoreConfig& config, const LevelMarks& marks) {
+  const Level oldest = supported_levels().oldest;
+  if (marks.empty() || marks.front().level < oldest) {
+    admit_level(config, {oldest, std::string(program_release())});
+  }
+  for (const LevelMark& mark : marks) {
+    if (mark.level >= oldest) admit_level(config, mark);
+  }
+}
+
 // The catalog comes after the places, so that nobody can open a film before their place in it is
 // back. The orders to record come after that, since recorders act on them at once, by the catalog.
 Restored restore_once(const StoreConfig& config, const fs::path& file,
@@ -372,6 +393,7 @@ Restored restore_once(const StoreConfig& config, const fs::path& file,
   if (was_split) await_other_groups(config);
   Router store(config, kPatience);
   Destination destination(config, store, digest);
+  admit_levels_of_backup(config, tally.levels());
 
   Entries catalog;
   Entries captures;
@@ -379,7 +401,7 @@ Restored restore_once(const StoreConfig& config, const fs::path& file,
   read_archive(file, [&](const std::string& key, const std::string& value) {
     if (key == keys::kBackedUp) backed_up = decode_date(value);
     Filling* const group = destination.group_for(key);
-    if (group == nullptr || key == keys::kGroups) return;
+    if (group == nullptr || key == keys::kGroups || key.starts_with(kLevelKeys)) return;
     if (key == keys::kStoreName) return;  // nodes tell a new store by its own
     Batches& writes = group->run->writes();
     if (key.starts_with(keys::kOrders)) {
@@ -439,6 +461,8 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   archive.add(keys::kStoreName, name);
   archive.add(keys::kBackedUp, encode(date_now()));
   if (const auto groups = client.read(keys::kGroups)) archive.add(groups->key, groups->value);
+  const std::vector<Entry> levels = client.read_all(keys_under(kLevelKeys));
+  for (const Entry& level : levels) archive.add(level.key, level.value);
 
   Tally tally;
   Instants instants;
@@ -471,6 +495,9 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   require_whole_catalog(client);
   require_whole_groups(config, client);
   if (name_of_store(client) != name) throw Error("the store was made anew during the backup");
+  if (known_level() > (levels.empty() ? supported_levels().oldest : mark_in(levels.back()).level)) {
+    throw Error("the cluster's level was raised during the backup");
+  }
   archive.finish();
   return tally.contents();
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/core/error.h"
+#include "service/store/etcd/level_keys.h"
 #include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
 
@@ -48,6 +49,9 @@ std::vector<TitleId> put_into(Directory& directory, std::string_view key, std::s
     directory.purged.insert(title);
     directory.erase(title);
     titles.push_back(title);
+  }
+  if (key.starts_with(kLevelKeys)) {
+    directory.level = std::max(directory.level, static_cast<Level>(id));
   }
   if (key.starts_with(keys::kServers)) {
     put_server(directory, static_cast<ServerId>(id), decode_server(value));

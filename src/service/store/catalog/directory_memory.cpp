@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "service/store/etcd/level_keys.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/old_titles.h"
 
@@ -48,6 +49,8 @@ std::vector<Entry> DirectoryMemory::compare(const Entries& stored) {
   }
   for (const auto& [key, value] : known_) {
     if (stored.contains(key)) continue;
+    // A store that was made anew starts low, but what this node has written stays of its level.
+    if (key == level_key(known_level())) continue;
     if (key.starts_with(keys::kPurged) || key == keys::kZone ||
         (key.starts_with(keys::kFilms) && unpurged(value))) {
       unlisted_.emplace(key, value);

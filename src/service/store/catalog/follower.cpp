@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/core/program.h"
 #include "base/core/random.h"
 #include "base/os/entropy.h"
 #include "service/store/backup/offers.h"
@@ -13,6 +14,7 @@
 #include "service/store/catalog/directory_entries.h"
 #include "service/store/catalog/directory_file.h"
 #include "service/store/catalog/directory_memory.h"
+#include "service/store/etcd/level_keys.h"
 #include "service/store/format/keys.h"
 
 namespace kvod::store {
@@ -36,8 +38,8 @@ class Follower::Reader {
         changed_(std::make_shared<Changed>(std::move(changed))),
         name_(node ? node->name : ""),
         reports_its_folder_(node && node->makes_folder),
-        file_(node ? std::make_unique<DirectoryFile>(node->folder / "catalog", node->makes_folder)
-                   : nullptr),
+        file_name_(node ? (node->folder / "catalog").string() : ""),
+        file_(node ? std::make_unique<DirectoryFile>(file_name_, node->makes_folder) : nullptr),
         thread_([this, config](const std::stop_token& stop) { run(config, stop); }) {}
 
   std::size_t unlisted_titles() const { return unlisted_titles_; }
@@ -76,9 +78,22 @@ class Follower::Reader {
 
   bool recall() {
     std::optional<Entries> entries = file_ ? file_->read() : std::nullopt;
+    if (entries && !take_level_of(*entries)) entries.reset();
     const std::scoped_lock lock(mutex_);
     if (entries) memory_ = DirectoryMemory(std::move(*entries));
     return entries.has_value();
+  }
+
+  // Returns whether the file is of use. One that is too old is only passed over.
+  bool take_level_of(const Entries& remembered) const {
+    LevelMark mark;
+    for (const auto& [key, value] : remembered) {
+      if (key.starts_with(kLevelKeys)) mark = mark_in({key, value});
+    }
+    if (mark.level < supported_levels().oldest) return false;
+    require_supported(mark, file_name_, "; to go back to a backup, remove that file");
+    learn_level(mark);
+    return true;
   }
 
   std::int64_t read_all(Client& client) {
@@ -99,6 +114,15 @@ class Follower::Reader {
       if (change.key.starts_with(keys::kOldTitles) && !change.value.empty()) {
         throw Error("an earlier release has changed a title, so the catalog is read again");
       }
+    }
+    // A watch is one member's word, and a flipped bit must not stop the node.
+    std::erase_if(changes, [](const Entry& change) {
+      return change.key.starts_with(kLevelKeys) && shows_damage(change.value);
+    });
+    for (const Entry& change : changes) {
+      if (!change.key.starts_with(kLevelKeys) || change.value.empty()) continue;
+      require_supported(mark_in(change), "the store");
+      learn_level(mark_in(change));
     }
     pass_on(std::move(changes));
   }
@@ -138,6 +162,7 @@ class Follower::Reader {
   bool reports_its_folder_;   // a server's folder is its disk, which has troubles of its own
   mutable std::mutex mutex_;  // held to change what `memory_` knows, or to read it for `file_`
   DirectoryMemory memory_;
+  std::string file_name_;
   std::unique_ptr<DirectoryFile> file_;
   std::atomic<std::size_t> unlisted_titles_ = 0;
   bool has_told_ = false;  // the daemon has had a whole directory

@@ -7,6 +7,7 @@
 
 #include "service/store/etcd/claims.h"
 #include "service/store/etcd/kv_codec.h"
+#include "service/store/etcd/level_keys.h"
 #include "service/store/etcd/under_deed.h"
 #include "service/store/format/keys.h"
 
@@ -265,9 +266,38 @@ kv::TransactionResult Client::transact_under_deed(kv::Transaction& request, Path
   ensure(request.compare().empty() && request.failure().empty(), "a commit has no conditions");
   if (deed_) put_under_deed(request, *deed_);
   if (path == Path::kThroughLog) request.add_failure()->mutable_erase()->set_key("none");
-  kv::TransactionResult answer = transact(request);
-  if (deed_) settle_under_deed(request, answer, *deed_);
-  return answer;
+  const int of_the_deed = request.compare_size();
+  for (const Time give_up = Clock::now() + patience_;;) {
+    put_under_level(request, std::max(level_, known_level()));
+    kv::TransactionResult answer = transact(request);
+    if (answer.succeeded()) note_that_the_store_admits_us();
+    if (answer.succeeded() || (deed_ && !still_has(answer, *deed_))) {
+      if (deed_) settle_under_deed(request, answer, *deed_);
+      return answer;
+    }
+    // The request did nothing, and a program reads what its older level writes. So it goes again
+    // as it is, and the caller sees no failure.
+    const Level before = level_;
+    catch_up_with_level();
+    if (level_ == before) {
+      move_on();
+      if (Clock::now() >= give_up) throw Unanswered("the store's members differ about its level");
+    }
+    request.mutable_compare()->DeleteSubrange(of_the_deed, request.compare_size() - of_the_deed);
+  }
+}
+
+// Group 0 is raised last, and older keys go later still. So either shows that all are fenced.
+void Client::catch_up_with_level() {
+  const kv::Transaction read =
+      to_transaction({{"success", Json::array({get(keys_under(kLevelKeys))})}});
+  const Json answer = to_gateway_spelling(transact(read));
+  const LevelMarks marks = marks_in(entries_in(answer.at("responses").at(0).at("response_range")));
+  if (marks.empty()) return;
+  require_supported(marks.back(), "the store");
+  require_supported(marks.front(), "some of the store's data");
+  level_ = marks.back().level;
+  if (config_.group == 0 || marks.size() == 1) learn_level(marks.back());
 }
 
 kv::TransactionResult Client::commit_message(kv::Transaction& request) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/core/level.h"
 #include "service/store/etcd/member_link.h"
 #include "service/store/etcd/watch_cursor.h"
 #include "service/store/slices/deed.h"
@@ -14,6 +15,7 @@ class Claims;
 // Blocking calls to whichever member answers and has sound data. A request is sent again until
 // `patience` runs out, so it must be harmless when it takes effect twice, or late. Reads are
 // linearizable. All return the word of two members, but for watch() and where it says otherwise.
+// Commits, look-ups and scans throw UnsupportedLevel in a group whose level the program lacks.
 class Client {
  public:
   struct Committed {
@@ -80,6 +82,7 @@ class Client {
   kv::TransactionResult transact(const kv::Transaction& request);
   enum class Path : std::uint8_t { kThroughLog, kPastLog };
   kv::TransactionResult transact_under_deed(kv::Transaction& request, Path path);
+  void catch_up_with_level();
   Word seek_second_word(const Claims& claims, std::size_t bytes);
   bool bears_out(std::size_t member, const Claims& claims, Duration allowed);
   void check_soundness();
@@ -95,6 +98,7 @@ class Client {
   std::size_t silences_ = 0;  // since the last answer, in however many calls
   std::stop_token stop_;
   std::optional<Deed> deed_;
+  Level level_ = Level::kFirst;  // the highest that the group has been seen to have
 };
 
 // Whatever deed the client holds. `groups` is as for decode_deed().

@@ -12,6 +12,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/core/level_headers.h"
 #include "service/store/etcd/credentials.h"
 #include "service/store/etcd/grpc_session.h"
 #include "service/store/etcd/requests.h"
@@ -97,6 +98,7 @@ class Connection::Channel {
     request.set(http::field::host, address_.to_string());
     // A member that has no leader then says so at once, and ends its watches.
     request.set("Grpc-Metadata-Hasleader", "true");
+    request.set(kNewestLevelHeader, newest_level_header());  // for a guard
     request.prepare_payload();
     await(deadline, [&](auto done) { http::async_write(*stream_, request, done); });
   }
@@ -111,6 +113,10 @@ class Connection::Channel {
     while (!parser.is_done()) receive_some(parser, deadline);
     if (!parser.keep_alive()) close();
     http::response<http::string_body>& answer = parser.get();
+    if (answer.result_int() == kUpgradeRequired) {
+      hear_refusal_of_level(answer[kClusterLevelHeader], address_.to_string());
+      fail("it is at a level that this program does not support");
+    }
     if (answer.result() != http::status::ok) throw_refusal(answer.result_int(), answer.body());
     return std::move(answer.body());
   }

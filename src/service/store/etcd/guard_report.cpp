@@ -5,6 +5,10 @@
 #include "service/store/etcd/connection.h"
 #include "service/store/etcd/requests.h"
 
+namespace kvod {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LevelRange, oldest, newest)
+}
+
 namespace kvod::store {
 
 void to_json(Json& json, const Placement& placement) {
@@ -24,7 +28,8 @@ void from_json(const Json& json, Placement& placement) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GuardReport, data, waits_for, log_entries,
                                                 compaction_s, compactions_waiting, placement,
                                                 database, is_copy, witnessed, takes_a_previous_key,
-                                                stalled, out_of_reach, room_bytes)
+                                                stalled, out_of_reach, room_bytes, release,
+                                                supported_levels, level)
 
 std::string GuardReport::to_json() const { return Json(*this).dump(); }
 

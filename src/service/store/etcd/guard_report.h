@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/core/level.h"
 #include "service/store/store_config.h"
 
 namespace kvod::store {
@@ -42,6 +43,9 @@ struct GuardReport {
   bool stalled = false;                   // its etcd runs, but applies no writes
   std::vector<std::size_t> out_of_reach;  // members whose guard or etcd has long not answered it
   std::uint64_t room_bytes = std::numeric_limits<std::uint64_t>::max();  // free on its disk
+  std::string release;                                                   // of the guard's program
+  LevelRange supported_levels;
+  Level level = Level::kFirst;
 
   std::string to_json() const;
 };

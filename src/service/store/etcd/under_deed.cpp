@@ -56,6 +56,10 @@ void put_under_deed(kv::Transaction& request, const Deed& deed) {
   kv::add_get(*request.mutable_failure(), key);
 }
 
+bool still_has(const kv::TransactionResult& failure, const Deed& deed) {
+  return kv::first_found(failure.responses(0)).value_or(Entry{}).value == deed.stored;
+}
+
 void settle_under_deed(const kv::Transaction& request, kv::TransactionResult& answer,
                        const Deed& deed) {
   if (answer.succeeded()) return deed.departure ? drop_trail(request, answer) : void();

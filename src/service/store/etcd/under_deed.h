@@ -14,5 +14,7 @@ void put_under_deed(kv::Transaction& request, const Deed& deed);
 // Takes the trail's results out of the answer to such a request. Throws Moved if it failed.
 void settle_under_deed(const kv::Transaction& request, kv::TransactionResult& answer,
                        const Deed& deed);
+// Whether the request failed for another cause than a change of the deed.
+bool still_has(const kv::TransactionResult& failure, const Deed& deed);
 
 }  // namespace kvod::store

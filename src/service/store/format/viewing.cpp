@@ -1,6 +1,8 @@
 // A viewing as it is stored, and as earlier releases stored it.
 #include <algorithm>
 
+#include "base/core/known_level.h"
+#include "base/core/program.h"
 #include "service/store/format/values.h"
 #include "service/store/format/viewing.pb.h"
 
@@ -136,12 +138,17 @@ std::string encode(const ViewingRecord& record) {
     entry.set_sequence(edit.sequence);
   }
   out.set_removals_forgotten(ms_since({}, record.removals_forgotten));
+  out.set_trial_mark(known_level() >= Level::kTrial);
   return versioned(out);
 }
 
 ViewingRecord decode_viewing(std::string_view value) {
   Stored in;
   parse_into(in, value);
+  // Whoever reads a level's field has learnt of the raise, and so does not write the value without.
+  if (in.trial_mark() && supported_levels().contains(Level::kTrial)) {
+    learn_level({Level::kTrial, std::string(program_release())});
+  }
   ViewingRecord record{.bookmarks = {in.bookmarks().begin(), in.bookmarks().end()},
                        .removals_forgotten = date_after({}, in.removals_forgotten())};
   for (const Stored::Grant& grant : in.grants()) {

@@ -338,6 +338,7 @@ class Guard {
   void watch(EtcdProcess& etcd, const Pulse& pulse) {
     const Monitor monitor(self_, folder_, roll_call_, damaged_);
     while (etcd.running() && !pulse.is_stuck() && rest(stop_, kPollRunning)) {
+      folder_.keep_level();
       if (alone()) continue;
       roll_call_.announce_stall(pulse.is_stalled());
       if (pulse.is_stalled()) mend_credentials();

@@ -1,5 +1,6 @@
 #include "service/store/member/member_folder.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -8,6 +9,8 @@
 #include <fstream>
 
 #include "base/core/error.h"
+#include "base/core/ids.h"
+#include "base/core/known_level.h"
 #include "base/os/durable.h"
 #include "base/os/replace_file.h"
 #include "service/store/etcd/credentials.h"
@@ -28,9 +31,20 @@ std::string describe(const StoreConfig& config, std::size_t index) {
   return text;
 }
 
-// Ends the identity on the disk. Earlier releases take that for another member's, so they refuse
-// the folder and print these words.
-constexpr std::string_view kFence = " (only for kvod 5.0.0 or later)";
+// The identity on the disk ends like " (level 2, of kvod 7.0.0)". Releases that know of no level
+// take that for another member's, so they refuse the folder. These words are frozen.
+constexpr std::string_view kBeforeLevel = " (level ";
+constexpr std::string_view kBeforeRelease = ", of kvod ";
+
+// Empty for a folder from before there were levels.
+std::optional<LevelMark> level_in(const std::string& identity) {
+  using Halves = std::pair<std::string, std::string>;
+  const Halves ending = absl::StrSplit(identity, std::string(kBeforeLevel));
+  const Halves parts = absl::StrSplit(ending.second, std::string(kBeforeRelease));
+  std::uint32_t level = 0;
+  if (!absl::SimpleAtoi(parts.first, &level) || !parts.second.ends_with(')')) return std::nullopt;
+  return LevelMark{Level{level}, parts.second.substr(0, parts.second.size() - 1)};
+}
 
 constexpr std::size_t kWordsBeforeAddresses = 3;
 
@@ -70,6 +84,10 @@ MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t
       identity_(describe(config, index)),
       credentials_(credentials_of(config)) {
   make_private_folder(root_);
+  if (const auto mark = level_in(read("identity")); mark && fs::exists(data())) {
+    require_supported(*mark, root_.string(), "; to go back to a backup, empty that folder");
+    learn_level(*mark);
+  }
 
   // etcd would carry on under the identity and addresses in its data, whatever it is told.
   const std::string before = read_identity();
@@ -93,13 +111,21 @@ MemberFolder::MemberFolder(fs::path root, const StoreConfig& config, std::size_t
 }
 
 std::string MemberFolder::read_identity() const {
-  std::string identity = read("identity");
-  if (identity.ends_with(kFence)) identity.resize(identity.size() - kFence.size());
-  return identity;
+  const std::string identity = read("identity");
+  return identity.substr(0, identity.find(" ("));
 }
 
 void MemberFolder::write_identity(const std::string& identity) const {
-  write("identity", identity + std::string(kFence));
+  const LevelMark mark = known_mark();
+  write("identity", fmt::format("{}{}{}{}{})", identity, kBeforeLevel, raw(mark.level),
+                                kBeforeRelease, mark.release));
+}
+
+void MemberFolder::keep_level() {
+  const Level level = known_level();
+  if (level == level_kept_) return;
+  write_identity(read_identity());
+  level_kept_ = level;
 }
 
 void MemberFolder::write_credentials() const {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/core/level.h"
 #include "base/tls/credentials.h"
 #include "service/store/store_config.h"
 
@@ -21,7 +22,8 @@ class MemberFolder {
     std::filesystem::file_time_type written;  // it, or one that is being received
   };
 
-  // Makes it private and writes the credentials. Throws Error if it is another member's.
+  // Makes it private and writes the credentials. Throws Error if it is another member's, or
+  // holds data of a level that the program lacks.
   MemberFolder(std::filesystem::path root, const StoreConfig& config, std::size_t index);
 
   std::filesystem::path data() const { return root_ / "etcd"; }
@@ -48,6 +50,9 @@ class MemberFolder {
   void make_data_folders() const;
   void adopt_database() const;
 
+  // Writes the level that this process knows into the identity, if that has a lower one.
+  void keep_level();
+
   // Its data was made while this member had another address.
   bool has_moved() const;
 
@@ -68,6 +73,7 @@ class MemberFolder {
   std::filesystem::path root_;
   std::size_t index_;
   std::string identity_;
+  Level level_kept_ = Level::kFirst;
   tls::Credentials credentials_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/core/known_level.h"
+#include "base/core/program.h"
 #include "base/http/server.h"
 #include "base/os/entropy.h"
 #include "service/store/etcd/credentials.h"
@@ -85,6 +87,9 @@ void RollCall::serve() {
     report_.database = std::move(database);
     report_.is_copy = is_copy;
     report_.room_bytes = room_bytes;
+    report_.release = program_release();
+    report_.supported_levels = supported_levels();
+    report_.level = known_level();
     report_.stalled = stalled_;
     report_.out_of_reach = out_of_reach_;
     report_.takes_a_previous_key = config_.secret.previous.has_value();

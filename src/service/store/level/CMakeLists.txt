@@ -1,0 +1,1 @@
+kvod_library(store_level USES kvod_store_etcd kvod_store_migrations)

@@ -1,0 +1,1 @@
+kvod_library(store_migrations USES kvod_store_etcd kvod_store_format kvod_store_sessions)
