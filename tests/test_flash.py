@@ -9,7 +9,10 @@ import pytest
 
 from film_checks import SMALL_STREAMS, make_small_film
 from harness import Cluster, wait_until
+from machines import Machines
 from viewing import TITLE, Watcher
+
+HUB = ["access:0", "access:1"]
 
 
 class Site(Cluster):
@@ -145,3 +148,42 @@ def test_a_node_is_not_drained_while_only_its_flash_can_feed_its_viewers(tmp_pat
         assert "no room for its viewers" in cluster.kvod("drain", "access:0", expect=1).stderr
         cluster.kvod("budget", "server:0", 20)
         cluster.kvod("drain", "access:0")
+
+
+def test_a_hub_that_is_cut_off_opens_what_is_on_flash_and_its_records_outlast_a_restart(tmp_path):
+    with Machines(tmp_path) as site:
+        site.add_film("kept")
+        site.switch_off(*HUB)
+        text = site.file.read_text()
+        site.file.write_text(text.replace("[[access]]", "[[access]]\nflash = { size_gb = 0.1 }"))
+        site.switch_on(*HUB)
+        site.kvod("flash", "pin", "kept")
+        wait_until(lambda: HUB in [title["nodes"] for title in site.json("flash")["titles"]])
+        site.kvod("subscriber", "block", 13)
+        site.await_copies_of_the_catalog("kept")
+        core = [node for node in site.running if node not in HUB]
+        site.switch_off(*core)
+
+        def watch(subscriber, *where):
+            out = tmp_path / f"{subscriber}.ts"
+            watcher = site.spawn("watch", "kept", "--subscriber", subscriber, "--output", out,
+                                 *where, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+            watcher.wait(60)
+            return watcher.stderr.read(), out.stat().st_size if out.exists() else 0
+
+        def restart_the_hub():
+            site.switch_off(*HUB)
+            site.switch_on(*HUB)
+
+        assert watch(11, "--start", 0)[1] > 0
+        restart_the_hub()
+        assert watch(12, "--start", 0)[1] > 0
+        assert "blocked" in watch(13, "--start", 0)[0]
+        restart_the_hub()
+
+        site.switch_on(*core)
+        site.await_members()
+        wait_until(lambda: not list(tmp_path.glob("access-*/outbox/*")))
+        records = [json.loads(line) for line in site.kvod("records").stdout.splitlines()]
+        assert [(one["subscriber"], one["reason"]) for one in records] == [(11, "end"), (12, "end")]
+        assert all(one["watched_s"] > 1.5 for one in records)

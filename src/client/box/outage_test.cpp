@@ -31,6 +31,69 @@ class Outage : public Household {
   }
 };
 
+class OutageOfTheStore : public Outage {
+ protected:
+  void reach_store(bool reachable) {
+    for (Node& one : nodes) one.reach_store(reachable);
+  }
+  void restart_nodes() {
+    for (Node& one : nodes) one.start();
+  }
+};
+
+TEST_F(OutageOfTheStore, LosesNoRecordThoughTheNodesRestartTwiceAndTheBoxIsGone) {
+  reach_store(false);
+  Home& home = switch_on(0);
+  run(20s);
+  home.box.close(now);
+  run(200ms);
+  home.stopped = true;
+  for (int restarts = 0; restarts < 2; ++restarts, run(5s)) restart_nodes();
+  ASSERT_THAT(records(), testing::IsEmpty());
+  reach_store(true);
+  run(5s);
+  ASSERT_EQ(records().size(), 1);
+  EXPECT_EQ(records()[0].end, store::SessionEnd::kQuit);
+  EXPECT_NEAR(billed(), seen_by(home), 1);
+  for (const Node& one : nodes) EXPECT_THAT(one.outbox.kept, testing::IsEmpty());
+}
+
+TEST_F(OutageOfTheStore, EndsNoRecordOfABoxThatPlaysOnThroughARestart) {
+  reach_store(false);
+  Home& home = switch_on(0);
+  run(10s);
+  restart_nodes();
+  run(10s);
+  reach_store(true);
+  run(5s);
+  ASSERT_EQ(records().size(), 1);
+  EXPECT_EQ(records()[0].end, store::SessionEnd::kNotYet);
+  home.box.close(now);
+  run(5s);
+  EXPECT_NEAR(billed(), seen_by(home), 1);
+}
+
+TEST_F(OutageOfTheStore, LeavesARecordOfABoxThatLostPowerWithItsNode) {
+  reach_store(false);
+  Home& home = switch_on(0);
+  run(70s);
+  home.stopped = true;
+  restart_nodes();
+  reach_store(true);
+  run(5s);
+  ASSERT_EQ(records().size(), 1);
+  EXPECT_EQ(records()[0].end, store::SessionEnd::kLost);
+  EXPECT_NEAR(billed(), 60, 2);
+}
+
+TEST_F(OutageOfTheStore, IsAllThatMakesANodeWriteToItsOutbox) {
+  Home& home = switch_on(0);
+  for (int beat = 0; beat < 300; ++beat, run(50ms)) {
+    if (beat == 150) home.box.close(now);
+    ASSERT_THAT(nodes[0].outbox.kept, testing::IsEmpty());
+  }
+}
+
 TEST_F(Outage, OfEveryServerIsNotBilled) {
   Home& home = switch_on(0);
   run(8s);

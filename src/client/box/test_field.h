@@ -4,6 +4,7 @@
 
 #include "base/core/random.h"
 #include "client/box/box.h"
+#include "service/access/outbox.h"
 #include "service/access/test_cluster.h"
 #include "service/store/memory_store.h"
 
@@ -25,6 +26,20 @@ inline Loss loses(double share) {
     return random.between(0, 1) < share;
   };
 }
+
+class MemoryOutbox final : public access::Outbox {
+ public:
+  std::vector<access::OwedReport> take_inherited() override {
+    std::vector<access::OwedReport> all;
+    all.reserve(kept.size());
+    for (const auto& [name, owed] : kept) all.push_back(owed);
+    return all;
+  }
+  void put(const access::OwedReport& owed) override { kept[owed.report.name] = owed; }
+  void erase(const store::SessionName& name) override { kept.erase(name); }
+
+  std::map<store::SessionName, access::OwedReport> kept;
+};
 
 class Node final : public access::test::Host {
  public:
@@ -54,7 +69,8 @@ class Node final : public access::test::Host {
                                  .token_key = cluster.keys.billing,
                                  .date = [this](Time at) { return to_seconds(at + clock_error_); },
                                  .seed = 100 + id_,
-                                 .service_groups = service_groups_},
+                                 .service_groups = service_groups_,
+                                 .outbox = &outbox},
                   own_directory ? *own_directory : cluster.directory, *this, *store_);
     endpoint = &*logic;
   }
@@ -88,6 +104,7 @@ class Node final : public access::test::Host {
   double play_blocks_sent = 0;
   Duration reads_late{};
   Time behind_since = kNever;  // with its groups
+  MemoryOutbox outbox;
   std::optional<access::AccessNode> logic;
 
  private:

@@ -32,7 +32,7 @@ struct Action {
     kSkip,  // by `seconds`, which the driver clamps to the film or its live edge
     kJump,  // to the position `seconds`, or a live edge before that
     kBookmark,
-    kReboot,  // the seat then waits for admitted()
+    kReboot,  // after `seconds` without power; the seat then waits for admitted()
     kQuit,    // the seat moves on to its next visit at once, so read visit() before take()
   };
 

@@ -158,7 +158,7 @@ Action Seat::press(Seconds now) {
       return {Action::Kind::kScan, 0, control.speed};
     case ControlSpec::Kind::kReboot:
       state_ = State::kWaiting;
-      return {Action::Kind::kReboot};
+      return {Action::Kind::kReboot, control.lasts.high > 0 ? control.lasts(random_) : 0};
     case ControlSpec::Kind::kSkip:
       action = {Action::Kind::kSkip, control.by(random_)};
       break;

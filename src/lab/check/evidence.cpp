@@ -30,6 +30,8 @@ void note_load(const Session& session, Rate rate, bool newcomer, Evidence& evide
                                      session.admitted->node, rate, session.open.multicast,
                                      session.closed != Close::Reason::kEnd));
     evidence.stays.back().service_group = session.open.service_group;
+    evidence.visits.push_back(
+        {session.admitted_at(), session.ended_at, session.admitted->node, to_streams(rate)});
   }
   for (const Residence& residence : session.residences) {
     evidence.nodes.insert({Role::kAccess, residence.node});
@@ -104,6 +106,7 @@ void Evidence::merge(const Evidence& other) {
   append(stints, other.stints);
   append(stays, other.stays);
   append(standstills, other.standstills);
+  append(visits, other.visits);
   for (const auto& [node, seconds] : other.readings) {
     readings[node].insert(seconds.begin(), seconds.end());
   }

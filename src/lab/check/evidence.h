@@ -29,6 +29,7 @@ struct Suspicion {
     kUnlessFull,  // for most of the time
     kIfFarFromFull,
     kIfTimeWasFree,  // and it was far from full
+    kIfOnFlash,      // of a hub that was cut off
   };
 
   Test test = Test::kUnlessExcused;
@@ -86,6 +87,7 @@ struct Evidence {
   std::vector<Stay> stays;  // of sessions, as if each shared nothing and its line were lossy
   // For which a server keeps more than it sends: scans, and any pauses that are not in the stints.
   std::vector<Stay> standstills;
+  std::vector<Stay> visits;  // of sessions, from the admission to the end, at their titles' rates
 
   const Reading* reading(NodeName node, int second) const;
   void note(const history::Usage& usage);

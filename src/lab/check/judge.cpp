@@ -5,6 +5,7 @@
 #include "lab/check/evidence.h"
 #include "lab/check/findings.h"
 #include "lab/check/fullness.h"
+#include "lab/check/hub_links.h"
 
 namespace kvod::lab {
 namespace {
@@ -46,12 +47,16 @@ class Judge {
     std::ranges::sort(newcomers_, {},
                       [](const Admission& one) { return std::pair(one.t, one.viewer); });
     if (facts) fullness_.emplace(evidence, *facts, outages_);
+    if (facts) hub_links_.emplace(evidence, *facts, outages_);
   }
 
   // What to add to the violation's text if it stands.
   std::optional<std::string> uphold(const Suspicion& suspicion) const {
     switch (suspicion.test) {
       case Suspicion::Test::kUnlessExcused:
+        if (const auto second = hub_links_ ? hub_links_->find_idle_room(suspicion) : std::nullopt) {
+          return fmt::format(", though its hub's narrowed link had room for it at {} s", *second);
+        }
         return excused(suspicion) ? std::nullopt : std::optional<std::string>("");
       case Suspicion::Test::kIfFailureOutlasts:
         return outlasted_failure(suspicion);
@@ -65,6 +70,9 @@ class Judge {
         return needless_refusal(suspicion);
       case Suspicion::Test::kIfTimeWasFree:
         return needless_refusal_as_busy(suspicion);
+      case Suspicion::Test::kIfOnFlash:
+        if (!hub_links_ || !hub_links_->is_spared_by_all(suspicion)) return std::nullopt;
+        return ", though its film was on flash";
       case Suspicion::Test::kIfNewcomerAdmitted:
         break;
     }
@@ -128,6 +136,10 @@ class Judge {
     std::set<int> access_nodes;
     for (const Outage& outage : outages_) {
       if (t < outage.from || t >= film_back_at(outage, suspicion) || !stops_film(outage)) continue;
+      if (hub_links_ && hub_links_->spares(outage, suspicion, t) && !suspicion.nodes.empty() &&
+          outage.target.index == suspicion.nodes.back()) {
+        continue;
+      }
       const auto [role, index] = outage.target;
       if (role == Role::kAccess && !suspicion.nodes.empty() &&
           same_hub(index, suspicion.nodes.back())) {
@@ -348,6 +360,7 @@ class Judge {
   std::vector<Outage> outages_;
   std::vector<Admission> newcomers_;
   std::optional<Fullness> fullness_;
+  std::optional<HubLinks> hub_links_;
 };
 
 std::string why_too_light(const Evidence& evidence, const std::optional<history::Facts>& facts) {

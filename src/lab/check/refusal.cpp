@@ -67,6 +67,10 @@ void check_refusal(const Session& session, std::span<const Session> earlier, Fin
              !session.refused->at_door) {
     findings.suspect(Suspicion::Test::kIfTimeWasFree, Promise::kRefusal, session.opened_at,
                      session.ended_at, {}, "a newcomer was told that the service is busy");
+  } else if (session.refused && session.open.frame &&
+             !session.refused->reason.starts_with("the service is")) {
+    findings.suspect(Suspicion::Test::kIfOnFlash, Promise::kRefusal, session.opened_at,
+                     session.ended_at, {}, "a newcomer was refused: " + session.refused->reason);
   }
   for (const Request& request : session.requests) check_request(request, findings);
   for (const Stretch& stretch : session.stretches) {

@@ -128,6 +128,7 @@ struct Fault {
   std::optional<Role> from;
   // Of a server that has come back empty: when it has each title again, by the title's id.
   std::map<std::uint64_t, Seconds> refilled;
+  std::optional<double> intake;  // the streams that a link which is narrowed inward brings in
 };
 
 // What one node did in the second that starts at `t`. Streams are payload bytes over the bytes of
@@ -153,6 +154,7 @@ struct Usage {
   std::optional<double> room;
   double filling = 0;  // the streams that a server was sending for nodes to keep, not for viewers
   // The ids of the titles that a server sent any of. They are kept only around a server's fault.
+  // An access node's are those on its flash, just after a fault of its link to the servers.
   std::optional<std::vector<std::uint64_t>> titles;
   // An access node's longest turn so far, if that came in this second. It is reckoned from a count
   // of the work, since a simulated processor takes no time.

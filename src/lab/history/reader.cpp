@@ -204,7 +204,8 @@ void add_line(const Fields& line, Recording& recording) {
     recording.loads.push_back({t, read_service_group(line), line.get<double>("streams")});
   } else if (name == "fault" || name == "healed") {
     recording.faults.push_back({t, name == "healed", line.text("kind"), line.node("target"),
-                                parse_role(line.text("from")), read_refills(line)});
+                                parse_role(line.text("from")), read_refills(line),
+                                line.find<double>("intake")});
   }
 }
 

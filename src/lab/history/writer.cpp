@@ -111,6 +111,7 @@ void Writer::write(const Fault& fault) {
   fields.add(R"({{"t":{:.6f},"viewer":null,"event":"{}","kind":{},"target":"{}")", fault.t,
              fault.healed ? "healed" : "fault", quote(fault.kind), fault.target.to_string());
   if (fault.from) fields.add(R"(,"from":"{}")", group_name(*fault.from));
+  if (fault.intake) fields.add(R"(,"intake":{})", *fault.intake);
   if (!fault.refilled.empty()) {
     fields.add(R"(,"titles":[{}],"refilled_at":[{:.6f}])",
                fmt::join(std::views::keys(fault.refilled), ","),

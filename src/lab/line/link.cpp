@@ -13,6 +13,7 @@ namespace {
 using lab::Role;
 
 constexpr Seconds kNarrowQueue = 0.01;
+constexpr Seconds kIntakeQueue = 0.05;  // a router's, before a long line
 constexpr std::size_t kIpAndUdpBytes = 28;
 
 }  // namespace
@@ -32,6 +33,9 @@ Link::Link(const Spec& spec, Random random)
 
 void Link::impose(std::size_t id, const LinkFault& fault) {
   const auto [imposed, is_new] = faults_.try_emplace(id, Imposed{fault});
+  if (is_new && fault.intake_bytes_per_s) {
+    imposed->second.intake.emplace(*fault.intake_bytes_per_s, kIntakeQueue);
+  }
   if (!is_new || !fault.share) return;
   count_from(fault.since);
   const double sending = fault.peers ? sent_before_[raw(*fault.peers)]
@@ -62,8 +66,9 @@ Batch Link::send(Batch batch, std::optional<Role> to) {
 
 // What a box sends has been through that box's own line.
 wire::Arrivals Link::hear(Batch batch, Role from, bool multicast) {
-  for (const auto& [id, imposed] : faults_) {
+  for (auto& [id, imposed] : faults_) {
     if (!imposed.fault.strikes(from, batch.from)) continue;
+    if (imposed.intake) batch = imposed.intake->pass(batch);
     batch.datagrams = survivors(batch, imposed.fault, imposed.fault.inbound_loss, multicast);
   }
   if (batch.datagrams == 0) return {};

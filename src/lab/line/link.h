@@ -26,6 +26,7 @@ struct LinkFault {
   std::size_t mtu = std::numeric_limits<std::size_t>::max();  // of IP packets
   bool multicast = true;
   std::optional<double> share;  // of what the node was sending, which is all that now passes
+  std::optional<double> intake_bytes_per_s;  // all that now comes in
 
   bool strikes(lab::Role peer, Time now) const;
 };
@@ -61,6 +62,7 @@ class Link {
   struct Imposed {
     LinkFault fault;
     std::optional<Queue> narrows;
+    std::optional<Queue> intake;
   };
 
   void count_from(Time now);

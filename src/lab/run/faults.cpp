@@ -84,7 +84,8 @@ std::optional<history::Fault> Faults::step(const std::function<Seconds()>& clock
                         .healed = heals,
                         .kind = std::string(name_of(fault.kind)),
                         .target = target,
-                        .from = fault.from};
+                        .from = fault.from,
+                        .intake = fault.intake};
 }
 
 NodeName Faults::resolve(const FaultSpec& fault) {

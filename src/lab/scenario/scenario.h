@@ -73,7 +73,7 @@ struct ControlSpec {
 
   Kind kind = Kind::kPause;
   double weight = 1;
-  Draw lasts;              // pause, scan
+  Draw lasts;              // pause, scan, reboot
   int speed = 0;           // scan
   Draw by;                 // skip
   std::optional<Draw> to;  // jump; absent: anywhere
@@ -147,14 +147,17 @@ struct FaultSpec {
   Role role = Role::kServer;
   std::optional<int> index;        // absent: the busiest, or the store's leader
   std::optional<int> site;         // the fault is one of those that strike all its nodes at once
+  std::optional<int> hub;          // likewise
   std::optional<Role> from;        // a network fault on the links to these only
   std::optional<line::Flap> flap;  // a network fault that comes and goes
   bool one_way = false;            // a cut that loses only what the target sends
   double share = 1;                // narrow: of what the target was sending
-  double loss = 0;                 // lossy
-  std::size_t mtu = 0;             // mtu: the largest IP packet that passes
-  Seconds read_time = 0;           // slow-disk
-  double speed = 1;                // slow-cpu: of what the target had
+  std::optional<double> intake;    // narrow, inward: the streams that still come from the servers
+  double intake_bytes_per_s = 0;
+  double loss = 0;        // lossy
+  std::size_t mtu = 0;    // mtu: the largest IP packet that passes
+  Seconds read_time = 0;  // slow-disk
+  double speed = 1;       // slow-cpu: of what the target had
 
   // What a network fault that begins then does to its target's link.
   line::LinkFault on_link(Time since) const;

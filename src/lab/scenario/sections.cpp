@@ -66,6 +66,7 @@ ControlSpec read_control(Table table) {
   control.kind = static_cast<ControlSpec::Kind>(read_choice(table, "kind", kControlKinds));
   control.weight = table.number("weight", 0, 1e9, 1);
   if (control.kind == kPause || control.kind == kScan) control.lasts = read_time(table, "for_s");
+  if (control.kind == kReboot && table.has("for_s")) control.lasts = read_time(table, "for_s");
   if (control.kind == kScan) {
     control.speed = static_cast<int>(table.integer("speed", -32, 32));
     if (std::abs(control.speed) < 2) table.reject("speed", "must be from 2 to 32, of either sign");
@@ -148,13 +149,21 @@ void read_target(Table& table, const ClusterSpec& cluster, FaultSpec& fault) {
     fault.role = *parse_role(target.substr(0, target.find(':')));
     return;
   }
+  if (int hub = 0; target.starts_with("hub:") && absl::SimpleAtoi(target.substr(4), &hub)) {
+    const int last = cluster.hub_of(cluster.access_nodes - 1);
+    if (hub < 0 || hub > last) table.reject("target", fmt::format("must be hub:0 to {}", last));
+    fault.role = Role::kAccess;
+    fault.hub = hub;
+    return;
+  }
   const std::array<int, 4> nodes = {cluster.servers, cluster.access_nodes,
                                     ClusterSpec::kStoreMembers, 0};
   const std::optional<NodeName> node = NodeName::parse(target);
   if (!node || node->index >= nodes[raw(node->role)]) {
-    table.reject("target", fmt::format("must be server:0 to {}, access:0 to {}, store:0 to {}, "
-                                       "server:busiest, access:busiest, store:leader or site:N",
-                                       nodes[0] - 1, nodes[1] - 1, nodes[2] - 1));
+    table.reject("target",
+                 fmt::format("must be server:0 to {}, access:0 to {}, store:0 to {}, "
+                             "server:busiest, access:busiest, store:leader, site:N or hub:N",
+                             nodes[0] - 1, nodes[1] - 1, nodes[2] - 1));
   }
   fault.role = node->role;
   fault.index = node->index;
@@ -210,6 +219,7 @@ void read_severity(Table& table, FaultSpec& fault) {
   using enum FaultKind;
   for (const auto& [key, kind] : {std::pair{"one_way", kCut},
                                   {"share", kNarrow},
+                                  {"intake", kNarrow},
                                   {"loss", kLossy},
                                   {"bytes", kMtu},
                                   {"read_ms", kSlowDisk},
@@ -219,7 +229,14 @@ void read_severity(Table& table, FaultSpec& fault) {
     }
   }
   fault.one_way = table.boolean("one_way", false);
-  if (fault.kind == kNarrow) fault.share = table.number("share", 0, 1000);
+  if (table.has("intake")) {
+    if (fault.role != Role::kAccess) table.reject("intake", "is only for access nodes");
+    if (table.has("share") || table.has("from")) table.reject("intake", "takes no share or from");
+    fault.intake = table.number("intake", 1, 1e6);
+    fault.from = Role::kServer;
+  } else if (fault.kind == kNarrow) {
+    fault.share = table.number("share", 0, 1000);
+  }
   if (fault.kind == kSlowCpu) fault.speed = table.number("speed", 0.001, 1);
   if (fault.kind == kLossy) fault.loss = table.number("loss", 0, 1);
   if (fault.kind == kMtu) fault.mtu = table.integer("bytes", kLeastMtu, 65'535);
@@ -244,7 +261,8 @@ line::LinkFault FaultSpec::on_link(Time since) const {
     fault.inbound_loss = one_way ? 0 : 1;
   }
   if (kind == FaultKind::kMtu) fault.mtu = mtu;
-  if (kind == FaultKind::kNarrow) fault.share = share;
+  if (intake) fault.intake_bytes_per_s = intake_bytes_per_s;
+  if (kind == FaultKind::kNarrow && !intake) fault.share = share;
   fault.multicast = kind != FaultKind::kNoMulticast;
   return fault;
 }
@@ -323,8 +341,14 @@ std::vector<FaultSpec> read_fault(Table table, const Scenario& scenario) {
   read_reach(table, fault);
   read_severity(table, fault);
   table.finish();
-  if (!fault.site) return {fault};
+  fault.intake_bytes_per_s = fault.intake.value_or(0) * scenario.stream_bytes_per_s();
+  if (!fault.site && !fault.hub) return {fault};
   std::vector<FaultSpec> faults;
+  for (int node = 0; node < scenario.cluster.access_nodes; ++node) {
+    fault.index = node;
+    if (fault.hub == scenario.cluster.hub_of(node)) faults.push_back(fault);
+  }
+  if (!fault.site) return faults;
   for (const NodeName node : scenario.cluster.nodes_of_site(*fault.site)) {
     fault.role = node.role;
     fault.index = node.index;

@@ -1,6 +1,10 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
+#include "base/core/ids.h"
 #include "lab/simulate/drawing.h"
 #include "lab/simulate/swarm.h"
 
@@ -11,10 +15,23 @@ constexpr int kSeatedBy = 20;
 constexpr int kCalmBetweenFaults = 20;
 constexpr int kCrowdsPlace = 600;  // in the top title, in seconds
 
+enum class HubTrouble : std::uint8_t { kDarkStreet, kHalvedLink, kCutOff, kNone };
+
+// From a stream of its own, so that the evenings with none are as they were without these.
+HubTrouble draw_hub_trouble(std::uint64_t seed) {
+  constexpr std::uint64_t kLane = 157;
+  constexpr double kShareOfEach = 0.08;
+  const auto kind = static_cast<int>(Random(seed, kLane).unit() / kShareOfEach);
+  return static_cast<HubTrouble>(std::min<int>(kind, raw(HubTrouble::kNone)));
+}
+
 class Evening : public Drawing {
  public:
   explicit Evening(std::uint64_t seed)
-      : Drawing(seed, 'e'), of_flash_(seed, 'f'), of_sites_(seed, 'd') {
+      : Drawing(seed, 'e'),
+        of_flash_(seed, 'f'),
+        of_sites_(seed, 'd'),
+        hub_trouble_(draw_hub_trouble(seed)) {
     duration_ = one_of({70, 70, 70, 100, 100, 150, 300});
     put("duration_s", duration_);
     catalog();
@@ -25,7 +42,9 @@ class Evening : public Drawing {
     if (chance(0.3)) poor_lines();
     if (chance(0.25)) rogues();
     for (int storms = between(0, 2); storms > 0; --storms) storm();
-    for (int at = between(kSeatedBy, 45); at < duration_ - 10 && chance(0.85);) {
+    int at = between(kSeatedBy, 45);
+    if (hub_trouble_ != HubTrouble::kNone) at += trouble_a_hub(at) + kCalmBetweenFaults;
+    while (at < duration_ - 10 && chance(0.85)) {
       at += (chance(0.06) ? cold_start(at) : fault(at)) + kCalmBetweenFaults;
     }
   }
@@ -39,6 +58,7 @@ class Evening : public Drawing {
     const int viewers = between(most / 4, duration_ > 100 ? most / 2 : most);
     crowd_ = viewers * one_of({0, 30, 60, 90}) / 100;
     browsers_ = viewers - crowd_;
+    if (hub_trouble_ == HubTrouble::kDarkStreet) street_ = viewers / 3;
     section("[catalog]");
     put("titles", titles_);
     put("length_s", "[1200, 7200]");
@@ -48,7 +68,7 @@ class Evening : public Drawing {
 
   // Budgets go from ample down to full, where a crowd fits only as long as it shares.
   void cluster() {
-    const int viewers = browsers_ + crowd_;
+    const int viewers = browsers_ + crowd_ + street_;
     servers_ = one_of({2, 3, 3, 5, 8});
     access_nodes_ = one_of({1, 2, 2, 3, 4, 4, 6});
     section("[cluster]");
@@ -59,8 +79,12 @@ class Evening : public Drawing {
     put("access_streams", std::max(30, viewers * one_of({2, 3, 5, 12}) / (3 * access_nodes_)));
     put("synch_buffer_s", std::max(30, viewers * one_of({1, 4, 20, 400}) / access_nodes_));
     put("box_buffer_s", one_of({4, 8, 12, 44, 44}));
-    if (access_nodes_ >= 4 && chance(0.3)) put("hub_size", access_nodes_ / 2);
-    if (of_flash_.chance(0.3)) flash();
+    hub_size_ = access_nodes_ >= 4 && chance(0.3) ? access_nodes_ / 2 : access_nodes_;
+    if (hub_size_ < access_nodes_) put("hub_size", hub_size_);
+    if (street_ > 0) {
+      put("service_groups", fmt::format("[{}]", std::max(30, street_ * one_of({2, 3, 6}) / 2)));
+    }
+    if (of_flash_.chance(0.3) || hub_trouble_ == HubTrouble::kCutOff) flash();
   }
 
   // Some are of uneven size.
@@ -165,7 +189,53 @@ class Evening : public Drawing {
                            R"({ kind = "pause", for_s = [45, 47] })", R"({ kind = "reboot" })"}));
   }
 
-  // These two return how long it lasts.
+  void latecomers(std::string_view name, int viewers, int from, int until) {
+    section("[[audience]]");
+    put_text("name", name);
+    put("viewers", viewers);
+    put("arrive_s", fmt::format("[{}, {}]", from, until));
+    spread_over_titles();
+  }
+
+  void street_of_first_hub() {
+    std::vector<int> nodes(hub_size_);
+    std::iota(nodes.begin(), nodes.end(), 0);
+    put("nodes", fmt::format("[{}]", fmt::join(nodes, ", ")));
+    put("service_group", 0);
+  }
+
+  // Its neighbors and strangers ask for its room meanwhile.
+  void darken_street(int at, int lasts) {
+    latecomers("neighbors", 1 + street_ / 2, at, at + lasts);
+    street_of_first_hub();
+    audience("street", street_, kSeatedBy / 2);
+    chance(0.5) ? spread_over_titles() : on_top_title(kCrowdsPlace, kCrowdsPlace);
+    street_of_first_hub();
+    section("[[event]]");
+    put("at_s", at);
+    put_text("audience", "street");
+    put("viewers", street_);
+    put("control", fmt::format(R"({{ kind = "reboot", for_s = [{}, {}] }})", lasts, lasts + 4));
+  }
+
+  // These three return how long it lasts.
+  int trouble_a_hub(int at) {
+    const int lasts = one_of({8, 20, 30});
+    latecomers("latecomers", 1 + browsers_ / 4, at, at + lasts);
+    if (hub_trouble_ == HubTrouble::kDarkStreet) {
+      darken_street(at, lasts);
+    } else if (hub_trouble_ == HubTrouble::kHalvedLink) {
+      strike(at, lasts, "narrow", "hub:0");
+      put("intake", std::max(4, browsers_ / (2 * access_nodes_)));
+    } else {
+      for (const char* peers : {"servers", "store"}) {
+        strike(at, lasts, "cut", "hub:0");
+        put_text("from", peers);
+      }
+    }
+    return lasts;
+  }
+
   int cold_start(int at) {
     const int lasts = between(1, 8);
     for (int node = 0; node < access_nodes_; ++node) {
@@ -210,6 +280,9 @@ class Evening : public Drawing {
 
   Random of_flash_;
   Random of_sites_;
+  HubTrouble hub_trouble_;
+  int street_ = 0;
+  int hub_size_ = 0;
   int sites_ = 0;
   bool has_flash_ = false;
   int duration_ = 0;

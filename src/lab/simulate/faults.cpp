@@ -68,6 +68,7 @@ void Faults::begin(const FaultSpec& fault) {
                       std::string(name_of(fault.kind)),
                       {fault.role, index},
                       fault.from};
+  line.intake = fault.intake;
   history_.write(line);
   const Undo undo = fault.role == Role::kStore ? strike_store(fault, index)
                                                : strike_node(fault, *nodes_.of(fault.role)[index]);

@@ -19,6 +19,14 @@ void FlashDrive::wipe() {
   drafts_.clear();
 }
 
+std::vector<std::uint64_t> FlashDrive::titles() const {
+  std::vector<std::uint64_t> ids;
+  for (const flash::TrackId id : whole_) {
+    if (deaths_ == 0 && id.track == Track::kPlay) ids.push_back(raw(id.title));
+  }
+  return ids;
+}
+
 void FlashDrive::replace() {
   --deaths_;
   wipe();

@@ -19,6 +19,7 @@ class FlashDrive final : public flash::Drive {
   // Faults may overlap, so it works again, empty, only once every one is over.
   void die() { ++deaths_; }
   void replace();
+  std::vector<std::uint64_t> titles() const;  // the ids of those that can be read whole
 
   bool holds(TitleId title) const override { return whole_.contains({title, Track::kPlay}); }
   void read(wire::BlockName name, std::function<void(Time, wire::BlockRef)> done) override;

@@ -308,6 +308,10 @@ history::Usage Node::take_usage(Seconds second) {
       history::is_near_a_servers_fault(second, world_.scenario.faults)) {
     usage.titles.emplace(titles.begin(), titles.end());
   }
+  if (flash() != nullptr && world_.scenario.cluster.flash > 0 &&
+      history::owes_flash_list(second, world_.scenario.faults)) {
+    usage.titles = flash()->titles();
+  }
   if (const Cpu* cpu = host_.cpu()) {
     const Duration busy = cpu->busy_so_far(world_.scheduler.now());
     usage.cpu_cores = to_seconds(busy - std::exchange(busy_reported_, busy));

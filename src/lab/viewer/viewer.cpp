@@ -106,6 +106,7 @@ class Viewer::State {
 
   void advance(Time now) {
     if (now >= next_misdeed()) misbehave(now);
+    power_on_if_due(now);
     if (rig_) {
       rig_->box.advance(now);
       settle(now);
@@ -117,7 +118,8 @@ class Viewer::State {
   }
 
   Time deadline(Time (box::Box::*of_box)() const) const {
-    return std::min({next_action(), next_misdeed(), rig_ ? (rig_->box.*of_box)() : kNever});
+    return std::min(
+        {next_action(), next_misdeed(), powers_on_at_, rig_ ? (rig_->box.*of_box)() : kNever});
   }
 
   void outline(Footprint& footprint) const {
@@ -127,6 +129,7 @@ class Viewer::State {
 
   void finish(Time now) {
     if (rig_) power_off(now, Reason::kRunOver);
+    powers_on_at_ = kNever;
     finished_ = true;
   }
 
@@ -201,10 +204,17 @@ class Viewer::State {
         return rig_->box.bookmark(now);
       case Action::Kind::kReboot:
         power_off(now, Reason::kReboot);
-        return open(now, std::nullopt);
+        powers_on_at_ = now + to_duration(action.seconds);
+        return power_on_if_due(now);
       case Action::Kind::kQuit:
         return rig_->box.close(now);
     }
+  }
+
+  void power_on_if_due(Time now) {
+    if (now < powers_on_at_) return;
+    powers_on_at_ = kNever;
+    open(now, std::nullopt);
   }
 
   void open(Time now, std::optional<FrameIndex> frame) {
@@ -274,6 +284,7 @@ class Viewer::State {
   bool verifies_;
   std::optional<Rig> rig_;
   Time misbehaved_at_;
+  Time powers_on_at_ = kNever;
   std::uint64_t boots_ = 0;
   bool finished_ = false;
 };

@@ -7,6 +7,7 @@
 #include "operate/daemon/daemon.h"
 #include "operate/daemon/findings_file.h"
 #include "operate/daemon/node_flash.h"
+#include "operate/daemon/outbox_folder.h"
 #include "operate/daemon/shell.h"
 #include "service/access/access_node.h"
 #include "service/flash/folder/track_file.h"
@@ -37,7 +38,8 @@ Directory::AccessEntry entry_in_file(const Shell& shell) {
   return shell.cluster.directory().access_nodes.at(AccessId{shell.node.name.id});
 }
 
-access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings& findings) {
+access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings& findings,
+                         access::Outbox& outbox) {
   const cluster::Budgets& budgets = shell.cluster.budgets;
   return {
       .id = AccessId{shell.node.name.id},
@@ -55,7 +57,8 @@ access::Config config_of(Shell& shell, NodeFlash* flash, const access::Findings&
       .flash = flash != nullptr ? flash->config() : flash::Config{},
       .service_groups = service_groups_of(shell),
       .records_days = shell.cluster.keep.records_days,
-      .lanes = &shell.lanes()};
+      .lanes = &shell.lanes(),
+      .outbox = &outbox};
 }
 
 Json figures_of(const sharing::AccessFigures& policy) {
@@ -144,8 +147,9 @@ class AccessService final : public Service {
                 std::bind_front(&store::DirectoryFile::write_soon, &orders_)}),
         flash_(shell.node.flash ? std::make_unique<NodeFlash>(shell) : nullptr),
         findings_(shell.node.folder),
-        node_(config_of(shell, flash_.get(), findings_.kept()), shell.directory(), shell.network(),
-              store_),
+        outbox_(shell.node.folder / "outbox"),
+        node_(config_of(shell, flash_.get(), findings_.kept(), outbox_), shell.directory(),
+              shell.network(), store_),
         enrolment_(shell.store, AccessId{shell.node.name.id}, entry_in_file(shell),
                    to_duration(shell.cluster.gone_after_s)) {
     if (flash_) flash_->steer(node_);
@@ -323,6 +327,7 @@ class AccessService final : public Service {
   store::EtcdSessionStore store_;
   std::unique_ptr<NodeFlash> flash_;
   FindingsFile findings_;
+  OutboxFolder outbox_;
   access::AccessNode node_;
   store::Enrolment enrolment_;
   mutable access::Status status_;

@@ -69,6 +69,7 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
                 config.restarted ? sender_.rest_after_restart() : 0s) {
     sessions_.watch_holders(std::bind_front(&State::lacks_holders, this));
     sessions_.watch_peers(std::bind_front(&LostPeers::has, &upstream_.lost_peers()));
+    sessions_.watch_flash(std::bind_front(&State::has_on_flash, this));
     if (config.flash.drive != nullptr) mount_flash(config);
   }
 
@@ -203,9 +204,13 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
 
   void follow(Time now, const flash::Ranking& ranking) {
     wake(now);
-    flash_->follow(now, ranking);
+    // No title makes way for one that cannot be had.
+    flash_->follow(now, links_.count_up() > 0 ? ranking : flash::Ranking{});
   }
 
+  bool has_on_flash(TitleId title) const {
+    return flash_ && flash_->stock().serves({title, Track::kPlay});
+  }
   std::optional<flash::Tier>& flash() { return flash_; }
   const transport::Links& links() const { return links_; }
   Gauges& gauges() { return gauges_; }
@@ -397,8 +402,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     if (draining()) return false;
     if (beacon_.serving()) return true;
     const bool last_resort = !want.on_trial() && (want.sent_round() || gauges_.is_alone());
-    return last_resort && links_.count_up() == 0 && beacon_.is_warm(now) && flash_ &&
-           flash_->stock().serves({TitleId{want.title()}, Track::kPlay});
+    return last_resort && links_.count_up() == 0 && beacon_.is_warm(now) &&
+           has_on_flash(TitleId{want.title()});
   }
   bool lacks_holders(TitleId title) const {
     return links_.count_up() < directory_.servers.size() && !registry_.reaches_a_holder(title);
@@ -462,9 +467,7 @@ void AccessNode::undrain() { state_->undrain(); }
 void AccessNode::set_budget(Rate streams) { state_->gauges().set_budget(streams); }
 void AccessNode::follow(Time now, const flash::Ranking& ranking) { state_->follow(now, ranking); }
 flash::Viewings AccessNode::take_viewings() { return state_->flash()->stock().take_viewings(); }
-bool AccessNode::has_on_flash(TitleId title) const {
-  return state_->flash() && state_->flash()->stock().serves({title, Track::kPlay});
-}
+bool AccessNode::has_on_flash(TitleId title) const { return state_->has_on_flash(title); }
 std::vector<flash::TrackId> AccessNode::flash_contents() const {
   if (!state_->flash()) return {};
   const auto tracks = std::views::keys(state_->flash()->stock().held());

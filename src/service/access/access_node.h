@@ -20,6 +20,8 @@
 
 namespace kvod::access {
 
+class Outbox;
+
 // The limits that a node has measured. A restarted one would otherwise fill its whole budget with
 // newcomers before its own viewers had come home.
 struct Findings {
@@ -48,6 +50,7 @@ struct Config {
   std::vector<ServiceGroup> service_groups;  // of its hub
   double records_days = store::Retention().records_days;
   wire::Lanes* lanes = nullptr;  // without any, its own thread sends the film
+  Outbox* outbox = nullptr;      // without one, the reports that it owes end with it
 };
 
 struct ServiceGroupStatus {

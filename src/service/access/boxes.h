@@ -46,6 +46,7 @@ class Boxes {
   Doorway::Tally tally() const { return doorways_.tally(); }
 
   store::Date date(Time now) const;  // the store's, or until that is known a guess
+  store::Date guess_date(Time now) const { return clock_.date(now); }  // as if without the store
   bool knows_date(Time now) const { return store_.agreed_date(now).has_value(); }
   auth::WallTime wall_time(Time now) const { return floor<std::chrono::seconds>(date(now)); }
   const auth::GrantSigner& signer() const { return signer_; }

@@ -13,7 +13,10 @@ constexpr std::chrono::hours kKeptFor{12};
 
 void GuessedDates::add(Time now, const store::SessionName& name, store::Date guess) {
   // An older date was not read off this node's clock.
-  if (std::chrono::abs(guess - name.began) >= kLongestOpening) return;
+  if (std::chrono::abs(guess - name.began) < kLongestOpening) inherit(now, name, guess);
+}
+
+void GuessedDates::inherit(Time now, const store::SessionName& name, store::Date guess) {
   guesses_[name] = {now, guess};
   checked_at_ = kNever;
 }

@@ -19,6 +19,8 @@ class GuessedDates {
 
   // The session began just now, when the node's own clock said `guess`.
   void add(Time now, const store::SessionName& name, store::Date guess);
+  // An earlier process dated it, by the clock that now says `guess`.
+  void inherit(Time now, const store::SessionName& name, store::Date guess);
   // Checks the guesses against the store's date, and forgets them a while afterwards.
   void check(Time now, store::Date agreed);
   // What to add to the session's dates. Empty while that is not known.

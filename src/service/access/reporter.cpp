@@ -21,6 +21,8 @@ constexpr std::size_t kMostUnanswered = 200'000;  // days of a neighborhood's se
 
 // For the box's last word, its next node or its successor to be heard first.
 constexpr Duration kTimeToTurnUp = 2s;
+// A store that is well answers sooner, so that the node's disk is written only in trouble.
+constexpr Duration kWaitsOutsideOutbox = kTimeToTurnUp + kTimeToAnswer;
 // A player that only looks at a title leaves no record.
 constexpr Duration kLongestProbe = 10s;
 constexpr Duration kLongestTrial = 5s;
@@ -106,6 +108,10 @@ void Reporter::correct_dates(Time now, Session& session) {
 // A paused box makes no save that would bring it to the store.
 void Reporter::store_grant(Time now, const Session& session) {
   if (!session.reported && session.standing == sharing::Standing::kNewcomer) return;
+  store_unwitnessed_grant(now, session);
+}
+
+void Reporter::store_unwitnessed_grant(Time now, const Session& session) {
   late_grants_.add(now, session.caller.claim.screen_id(), session.grant, SessionEnd::kNotYet);
 }
 
@@ -236,6 +242,7 @@ Reporter::Unanswered* Reporter::enqueue(const store::SessionReport& report, Time
   entry.report.merge(report);
   entry.report.presence = report.presence;
   entry.due = due;
+  if (outbox_ != nullptr) changed_.insert(report.name);
   if (grant != nullptr) entry.grant = *grant;
   return &entry;
 }
@@ -248,7 +255,38 @@ void Reporter::answered(Time now, const store::SessionReport& told) {
     const auth::Grant grant = redated(*entry.grant, guessed_.error_of(told.name).value_or(0ms));
     late_grants_.add(now, {told.name.subscriber, told.screen}, grant, entry.end_of_grant);
   }
+  if (entry.is_in_outbox) outbox_->erase(told.name);
   unanswered_.erase(found);
+}
+
+// Their sessions ended with the last process. A box that plays on overrules that, as after a move.
+void Reporter::take_up_inherited(Time now) {
+  for (OwedReport& owed : std::exchange(inherited_, {})) {
+    store::SessionReport& report = owed.report;
+    report.end = std::max(report.end, SessionEnd::kLost);
+    if (owed.date_is_guessed) guessed_.inherit(now, report.name, boxes_.guess_date(now));
+    const auto [entry, is_new] = unanswered_.try_emplace(report.name, Unanswered{owed, now});
+    if (!is_new) entry->second.report.merge(report);
+    entry->second.tries = 1;
+    entry->second.is_in_outbox = true;
+  }
+}
+
+void Reporter::fill_outbox(Time now) {
+  const store::StopList& list = store_.stop_list();
+  if (list.stale || list.stale_slices.any()) {
+    ripening_.merge(changed_);
+  } else if (now < ripe_at_) {
+    return;
+  }
+  ripe_at_ = now + kWaitsOutsideOutbox;
+  for (const store::SessionName& name : std::exchange(ripening_, std::exchange(changed_, {}))) {
+    const auto found = unanswered_.find(name);
+    if (found == unanswered_.end()) continue;
+    found->second.date_is_guessed = !guessed_.error_of(name);
+    found->second.is_in_outbox = true;
+    outbox_->put(found->second);
+  }
 }
 
 bool Reporter::is_settled() const {
@@ -265,7 +303,9 @@ void Reporter::check_guesses(Time now) {
 
 void Reporter::advance(Time now) {
   if (now < next_round_) return;
+  take_up_inherited(now);
   check_guesses(now);
+  fill_outbox(now);
   next_round_ = now + kBetweenRounds;
   if (now >= tidy_at_) give_up_silent_guests(now);
   std::erase_if(in_flight_, [now](const auto& sent) { return now >= sent.second + kTimeToAnswer; });

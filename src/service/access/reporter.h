@@ -2,11 +2,13 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "service/access/boxes.h"
 #include "service/access/guessed_dates.h"
 #include "service/access/late_grants.h"
 #include "service/access/open_grants.h"
+#include "service/access/outbox.h"
 #include "service/access/session.h"
 
 namespace kvod::access {
@@ -23,6 +25,8 @@ class Reporter {
         store_(store),
         boxes_(boxes),
         counters_(counters),
+        outbox_(config.outbox),
+        inherited_(outbox_ != nullptr ? outbox_->take_inherited() : std::vector<OwedReport>{}),
         guessed_(config.records_days),
         late_grants_(directory, store) {}
 
@@ -35,6 +39,8 @@ class Reporter {
   // Corrects the session's grant and report, if the node's own clock dated them wrongly.
   void correct_dates(Time now, Session& session);
   void store_grant(Time now, const Session& session);  // whose term has changed
+  // For a session that was admitted with neither a server nor the store in reach.
+  void store_unwitnessed_grant(Time now, const Session& session);
   void follow(Time now, Session& session, const wire::Want& want) const;
   void keep_up(Time now, Session& session);
   // To a store that does not know of it yet, or was made anew.
@@ -63,18 +69,18 @@ class Reporter {
     store::Date answered_with{};
   };
 
-  struct Unanswered {
-    store::SessionReport report;
+  struct Unanswered : OwedReport {
     Time due;
     int repeats = 0;  // since the store was last out of reach
     std::uint64_t tries = 0;
-    std::optional<auth::Grant> grant;  // unless this node only stands in
-    store::SessionEnd end_of_grant = store::SessionEnd::kNotYet;
+    bool is_in_outbox = false;
   };
 
   using Queue = std::map<store::SessionName, Unanswered>;
 
   bool send_if_due(Time now, Queue::iterator place);
+  void take_up_inherited(Time now);
+  void fill_outbox(Time now);
   void check_guesses(Time now);
   void give_up_silent_guests(Time now);
   void answer_roll_call(Time now, const store::SessionReport& report, store::Date& answered_with);
@@ -88,6 +94,11 @@ class Reporter {
   store::SessionStore& store_;
   const Boxes& boxes_;
   transport::Counters& counters_;
+  Outbox* outbox_;
+  std::vector<OwedReport> inherited_;
+  std::set<store::SessionName> changed_;   // since the outbox was last filled
+  std::set<store::SessionName> ripening_;  // and in the spell before that
+  Time ripe_at_{};
   GuessedDates guessed_;
   LateGrants late_grants_;
   OpenGrants open_grants_;

@@ -94,9 +94,23 @@ void Sessions::obey(Time now, const capacity::Governor& governor) {
 void Sessions::step(Time now, Session& session, Event event) {
   const Stage before = std::exchange(session.stage, next_stage(session.stage, event));
   if (session.stage != before && session.stage == Stage::kRegistering) {
-    admission_.register_session(now, session);
+    const bool is_store_gone = store_.stop_list().is_stale_for(session.caller.claim.subscriber);
+    if (!is_store_gone || !admit_unwitnessed(now, session)) {
+      admission_.register_session(now, session);
+    }
   }
   report_soon(now, session);
+}
+
+// A witness keeps a box from being refused if it reboots and this node fails too. That is not worth
+// a dark screen, when the film is here and the hub is cut off from every possible witness.
+bool Sessions::admit_unwitnessed(Time now, Session& session) {
+  if (!is_on_flash_(session.title) || !lacks_holders_(session.title)) return false;
+  ++counters_["admissions_cut_off"];
+  reporter_.store_unwitnessed_grant(now, session);
+  session.stage = next_stage(session.stage, Event::kRegistered);
+  report_soon(now, session);
+  return true;
 }
 
 void Sessions::check_in(Time now, const auth::Caller& caller, const wire::Want& want) {
@@ -212,6 +226,9 @@ void Sessions::take_answers(Time now) {
             admission_.check_missed_protection(session->caller.claim, session->title)) {
       session->refusal = *refusal;
       step(now, *session, Event::kRefused);
+      continue;
+    }
+    if (!heard && session->stage == Stage::kRegistering && admit_unwitnessed(now, *session)) {
       continue;
     }
     if (!heard) ++counters_["admissions_unwitnessed"];

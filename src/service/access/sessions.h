@@ -45,6 +45,7 @@ class Sessions {
   // told to try elsewhere too.
   void set_cut_off(bool cut_off) { cut_off_ = cut_off; }
   void watch_holders(std::function<bool(TitleId)> lacks) { lacks_holders_ = std::move(lacks); }
+  void watch_flash(std::function<bool(TitleId)> serves) { is_on_flash_ = std::move(serves); }
   void watch_peers(std::function<bool(Time, AccessId)> is_lost) { is_lost_ = std::move(is_lost); }
   // The boxes keep their standing, and may come back at once.
   void forget_all(Time now);
@@ -73,6 +74,7 @@ class Sessions {
   Session& open(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
                 const AdmissionControl::Accept& accept);
   void step(Time now, Session& session, Event event);
+  bool admit_unwitnessed(Time now, Session& session);
   void close(Time now, Session& session, Ending ending,
              std::optional<wire::RefusalCode> stopped_by = {});
   bool stop_if_forbidden(Time now, Session& session);
@@ -115,6 +117,7 @@ class Sessions {
   capacity::Governor governor_;  // as it stood at the last beat
   bool cut_off_ = false;
   std::function<bool(TitleId)> lacks_holders_ = [](TitleId) { return false; };
+  std::function<bool(TitleId)> is_on_flash_ = [](TitleId) { return false; };
   std::function<bool(TitleId)> shuns_ = [](TitleId) { return false; };
   std::function<bool(Time, AccessId)> is_lost_ = [](Time, AccessId) { return false; };
   Time tidy_at_{};

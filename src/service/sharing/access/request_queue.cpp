@@ -41,6 +41,7 @@ bool RequestQueue::has_ample_room(const Viewer& viewer) const {
 }
 
 void RequestQueue::add(Viewer& viewer, Request request, Time now) {
+  first_asked_at_ = std::min(first_asked_at_, now);
   if (viewer.request && viewer.request->restores_picture() && request.can_wait()) {
     viewer.deferred = {request.command, viewer.deferred ? viewer.deferred->turn : request.turn};
     if (viewer.request->state == State::kNew && has_ample_room(viewer)) attempt(viewer, {}, now);
@@ -110,6 +111,17 @@ double RequestQueue::scale_of(const Viewer& viewer, Time now) const {
   return is_new ? reserve_.scale_for(now, viewer.film->rate) : 1;
 }
 
+// What the admitted viewers need who have lost their pictures for want of film from the servers.
+// They hold no lease meanwhile.
+Rate RequestQueue::awaiting_servers() const {
+  Rate streams;
+  for (const auto& [key, viewer] : queue_) {
+    if (viewer->request->priority != Priority::kFailover) break;
+    if (viewer->request->lacks_server) streams += viewer->film->rate;
+  }
+  return streams;
+}
+
 // Whether the servers have no room for one more viewer, though this one may need no stream yet.
 bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
   const Film& film = *newcomer.film;
@@ -118,6 +130,10 @@ bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
   if (servers_.is_awaited(film, now)) return true;
   const Rate rate = scale_of(newcomer, now) * film.rate;
   if (film.is_resident(Track::kPlay)) {
+    if (const Rate owed = (1 + capacity::kMostRepairShare) * awaiting_servers();
+        owed > Rate{} && plant_.free_in_fair_share(Priority::kNewcomer) < owed + rate) {
+      return true;
+    }
     constexpr double kFew = 0.1;  // drives that follow one ranking still differ a little
     return plant_.falls_on_servers(film) > kFew &&
            (servers_.are_full(rate, now) || !servers_.could_back_flash(rate));
@@ -130,9 +146,12 @@ bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
   return servers_.are_full(rate, now) || !servers_.could_bear_a_failure(limits_, rate);
 }
 
-// Never, while a node that has restarted has yet to reach a server.
+// A node that has reached no server since its restart serves only the viewers of its flash. Their
+// time counts from its first request, and the others' from its first server.
 Time RequestQueue::old_viewers_back_by() const {
-  const Time since = std::max(limits_.restarted ? started_at_ : Time::min(), boxes_heard_again_at_);
+  const Time serves_since = started_at_ != kNever ? started_at_ : first_asked_at_;
+  const Time since =
+      std::max(limits_.restarted ? serves_since : Time::min(), boxes_heard_again_at_);
   return since == kNever ? kNever : since + kTimeToComeBack;
 }
 

@@ -89,6 +89,7 @@ class RequestQueue {
   bool is_first_in_group(const Viewer& viewer, const FirstByGroup& firsts) const;
   Time old_viewers_back_by() const;
   bool must_yield(const Viewer& newcomer, Time now);
+  Rate awaiting_servers() const;
   bool is_barred(const Viewer& newcomer, Time now) const;
   void wait(Viewer& viewer, Starter::Outcome outcome, bool servers_full, Time now);
 
@@ -112,6 +113,7 @@ class RequestQueue {
   Time retry_at_{};
   Time guests_settle_at_{};
   Time started_at_ = kNever;
+  Time first_asked_at_ = kNever;
   Time boxes_heard_again_at_ = Time::min();
   Rate newcomers_;  // of those who have tried since then
   capacity::TrunkReserve reserve_{capacity::TrunkReserve::kForNewcomers};
