@@ -54,6 +54,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [One account of capacity for a hub](one-account-for-a-hub.md)
 - [One account of room, for a hub, its service groups and the servers](one-account-of-room.md)
 - [Room for the loss of a site](sites.md)
+- [A hub whose link is cut or halved](a-hubs-link.md)
 - [One reservation for each session](one-reservation-for-each-session.md)
 
 ## Overload and grey failures

@@ -13,7 +13,10 @@ namespace {
 using lab::Role;
 
 constexpr Seconds kNarrowQueue = 0.01;
-constexpr Seconds kIntakeQueue = 0.05;  // a router's, before a long line
+// A router's, before a long line. On a tiny link that would be a few packets, which no router has.
+constexpr Seconds kIntakeQueue = 0.05;
+constexpr Seconds kLongestIntakeQueue = 0.2;
+constexpr double kLeastIntakeQueueBytes = 65'536;
 constexpr std::size_t kIpAndUdpBytes = 28;
 
 }  // namespace
@@ -34,7 +37,9 @@ Link::Link(const Spec& spec, Random random)
 void Link::impose(std::size_t id, const LinkFault& fault) {
   const auto [imposed, is_new] = faults_.try_emplace(id, Imposed{fault});
   if (is_new && fault.intake_bytes_per_s) {
-    imposed->second.intake.emplace(*fault.intake_bytes_per_s, kIntakeQueue);
+    const double rate = *fault.intake_bytes_per_s;
+    imposed->second.intake.emplace(
+        rate, std::clamp(kLeastIntakeQueueBytes / rate, kIntakeQueue, kLongestIntakeQueue));
   }
   if (!is_new || !fault.share) return;
   count_from(fault.since);

@@ -226,7 +226,7 @@ class Evening : public Drawing {
       darken_street(at, lasts);
     } else if (hub_trouble_ == HubTrouble::kHalvedLink) {
       strike(at, lasts, "narrow", "hub:0");
-      put("intake", std::max(4, browsers_ / (2 * access_nodes_)));
+      put("intake", std::max(10, browsers_ / (2 * access_nodes_)));
     } else {
       for (const char* peers : {"servers", "store"}) {
         strike(at, lasts, "cut", "hub:0");

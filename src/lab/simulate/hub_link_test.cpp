@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/simulate/faults.h"
 #include "lab/simulate/simulate.h"
@@ -85,6 +86,38 @@ audience = [
   EXPECT_LE(after[44].watching, fit + 10);
 }
 
+constexpr std::string_view kBusyHub = R"(
+duration_s = 60
+cluster = { servers = 3, access_nodes = 2, server_streams = 400, access_streams = 200, synch_buffer_s = 1200, box_buffer_s = 8 }
+catalog = { titles = 3000, bitrate_kbps = 200 }
+audience = [
+  { viewers = 120, arrive_s = [0, 10], titles = { zipf = 0 }, start = { at_s = [0, 2000] } },
+  { viewers = 30, arrive_s = [0, 2], titles = { ranks = [1, 1] }, start = "together" },
+  { viewers = 10, arrive_s = [20, 30], titles = { zipf = 0 }, start = { at_s = [0, 2000] } },
+]
+)";
+
+TEST_P(HubLink, ThatIsHalvedKeepsThePicturesThatFitAndTakesAllBackWhenItHeals) {
+  for (const int nodes : {1, 2, 4}) {
+    SCOPED_TRACE(nodes);
+    play(kBusyHub,
+         {fmt::format("cluster.access_nodes={}", nodes),
+          fmt::format("fault=[{{at_s=16, for_s=26, kind='narrow', target='hub:0', intake={}}}]",
+                      60 / nodes)});
+    EXPECT_EQ(after[41].watching, 150) << "newcomers are refused";
+    EXPECT_LT(after[41].stalls - after[26].stalls, 10);
+    EXPECT_GE((after[41].frames - after[31].frames) / (10 * 25), 30 + 0.7 * 60 - 2 * nodes)
+        << "the crowd, and what is promised";
+    EXPECT_EQ(after.back().watching, 160);
+  }
+}
+
+TEST_P(HubLink, OfOneNodeThatIsHalvedSendsItsPeerTheViewersWhoDoNotFit) {
+  play(kBusyHub,
+       {"fault=[{at_s=16, kind='narrow', target='access:0', intake=30}]", "duration_s=40"});
+  EXPECT_EQ(after.back().gap_frames, after[21].gap_frames);
+}
+
 TEST_P(HubLink, KeepsTheRoomOfAStreetThatIsDark) {
   constexpr std::string_view kStreet = R"(
 duration_s = 50
@@ -99,6 +132,22 @@ event = [{ at_s = 12, audience = "street", viewers = 30, control = { kind = "reb
   play(kStreet, {});
   EXPECT_EQ(after[15].watching, 0);
   EXPECT_GE(after[45].watching - after[31].watching, 30);
+}
+
+TEST(DarkStreet, ExpectedToFailThatSharedAFilmHasRoomThoughItComesBackScattered) {
+  constexpr std::string_view kCrowd = R"(
+duration_s = 50
+cluster = { servers = 3, access_nodes = 1, server_streams = 300, access_streams = 300, service_groups = [70] }
+catalog = { titles = 20, length_s = 3000, bitrate_kbps = 24 }
+audience = [
+  { name = "street", viewers = 70, service_group = 0, arrive_s = [0, 10], titles = { ranks = [1, 1] }, start = { at_s = 600 } },
+  { viewers = 50, service_group = 0, arrive_s = [25, 29], titles = { zipf = 0 }, start = { at_s = [0, 2000] } },
+]
+event = [{ at_s = 20, audience = "street", viewers = 70, control = { kind = "reboot", for_s = [12, 16] } }]
+)";
+  const Scratch scratch;
+  const Report report = simulate(parse_scenario(kCrowd, {}), scratch.path());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(report.verdict.passed()), "passed");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, HubLink, testing::Range(1, 4));

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/simulate/faults.h"
 #include "lab/simulate/simulate.h"
@@ -86,19 +85,28 @@ fault = [{ at_s = 22, kind = "kill", target = "access:0" }]
 
 INSTANTIATE_TEST_SUITE_P(Seed, IntakeAsWideAsTheBudget, testing::Range(1, 7));
 
-// As `tbf` before an access node: all that servers send it waits in one queue, messages too.
+// As `tbf` before a hub: all that servers send its nodes waits in one queue, messages too.
+struct Fibre {
+  Duration queue{};
+  double bytes_per_s = 1e12;
+  Time free_at{};
+};
+
 class QueuedIntake final : public wire::Endpoint {
  public:
-  QueuedIntake(Host& host, Duration queue) : node_(host.endpoint()), queue_(queue) {
+  QueuedIntake(Host& host, const World& world, Fibre& fibre)
+      : node_(host.endpoint()), world_(world), fibre_(fibre) {
     host.start(*this);
   }
 
   void receive(Time now, Address from, ByteView datagram) override {
     if (wire::kind_of(datagram) == wire::Kind::kSession) return node_.receive(now, from, datagram);
-    const Time free_at = waiting_.empty() ? now : std::max(now, waiting_.back().through);
-    const Time through = free_at + to_duration(static_cast<double>(datagram.size()) / bytes_per_s);
-    if (through > now + queue_) return;
-    waiting_.push_back({through, from, Bytes(datagram.begin(), datagram.end())});
+    const Time true_time = world_.scheduler.now();
+    const Duration wait = std::max(fibre_.free_at - true_time, Duration()) +
+                          to_duration(static_cast<double>(datagram.size()) / fibre_.bytes_per_s);
+    if (wait > fibre_.queue) return;
+    fibre_.free_at = true_time + wait;
+    waiting_.push_back({now + wait, from, Bytes(datagram.begin(), datagram.end())});
   }
   void advance(Time now) override {
     for (; !waiting_.empty() && waiting_.front().through <= now; waiting_.pop_front()) {
@@ -111,8 +119,6 @@ class QueuedIntake final : public wire::Endpoint {
   }
   access::AccessNode& node() { return dynamic_cast<access::AccessNode&>(node_); }
 
-  double bytes_per_s = 1e12;
-
  private:
   struct Waiting {
     Time through;
@@ -121,7 +127,8 @@ class QueuedIntake final : public wire::Endpoint {
   };
 
   wire::Endpoint& node_;
-  Duration queue_;
+  const World& world_;
+  Fibre& fibre_;
   std::deque<Waiting> waiting_;
 };
 
@@ -129,18 +136,21 @@ class IntakeThatQueues : public testing::TestWithParam<int> {
  protected:
   static constexpr int kKbps = 600;
 
-  // The link of node 0 brings in `streams` from that second on.
+  // The hub's link brings in `streams` from that second on.
   void play(double streams, Seconds from, std::vector<std::string> settings) {
     settings.insert(settings.begin(), {fmt::format("seed={}", GetParam()),
                                        fmt::format("catalog.bitrate_kbps={}", kKbps),
                                        "cluster.server_streams=1000", "measure_from_s=0"});
     const Scratch scratch;
-    std::optional<QueuedIntake> intake;
+    std::deque<QueuedIntake> intakes;
+    fibre.bytes_per_s = Fibre().bytes_per_s;
+    fibre.free_at = {};
+    after.clear();
     Nodes* all = nullptr;
     const auto each_second = [&](Seconds now, const Progress& progress) {
-      if (now >= from) intake->bytes_per_s = streams * bytes_per_s(kKbps);
+      if (now >= from) fibre.bytes_per_s = streams * bytes_per_s(kKbps);
       after.push_back(progress);
-      note(intake->node().status(all->access[0]->host().now()).troubles);
+      note(intakes[0].node().status(all->access[0]->host().now()).troubles);
       for (const auto& server : all->servers) {
         note(dynamic_cast<server::Server&>(server->host().endpoint()).troubles());
       }
@@ -148,10 +158,13 @@ class IntakeThatQueues : public testing::TestWithParam<int> {
     simulate(parse_scenario(std::string(kLoneNode), settings), scratch.path(), each_second,
              [&](Nodes& nodes) {
                all = &nodes;
-               intake.emplace(nodes.access[0]->host(), std::chrono::milliseconds(80));
+               for (const auto& node : nodes.access) {
+                 intakes.emplace_back(node->host(), node->world(), fibre);
+               }
              });
   }
 
+  Fibre fibre{std::chrono::milliseconds(80)};
   std::vector<Progress> after;     // each second
   std::set<std::string> troubles;  // the kinds that any node ever had
 
@@ -169,16 +182,21 @@ TEST_P(IntakeThatQueues, IsFoundByItsNodeBeforeFilmIsLostAndNoServerIsBlamed) {
   EXPECT_GE(after.back().watching, 55);
 }
 
-TEST_P(IntakeThatQueues, IsFoundIfItNarrowsUnderASteadyLoad) {
-  play(80, 32, {"duration_s=45"});
-  EXPECT_THAT(troubles, testing::Contains("intake_narrow"));
-  EXPECT_THAT(troubles, testing::Not(testing::Contains("link_narrow")));
-}
-
-TEST_P(IntakeThatQueues, ExpectedToFailLeavesNoLastingGapsIfItNarrowsUnderASteadyLoad) {
-  play(80, 32, {"duration_s=45"});
-  const auto late_gaps = after.back().gap_frames - after.end()[-3].gap_frames;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_gaps, 0), "late_gaps");
+// Those whose pictures do not fit have been interrupted by the last ten seconds.
+TEST_P(IntakeThatQueues, KeepsThePicturesThatFitIfItNarrowsUnderASteadyLoad) {
+  for (const auto& [nodes, streams, queue_ms] :
+       {std::tuple{1, 80, 80}, {2, 60, 25}, {4, 60, 200}}) {
+    SCOPED_TRACE(nodes);
+    fibre.queue = std::chrono::milliseconds(queue_ms);
+    play(streams, 17,
+         {"duration_s=42", "audience.0.arrive_s=[0, 12]", "cluster.access_streams=200",
+          "catalog.length_s=[6000, 7200]", fmt::format("cluster.access_nodes={}", nodes)});
+    const Progress& before = after.end()[-11];
+    const auto frames = after.back().frames - before.frames;
+    EXPECT_GE(frames / (10 * 25), 0.7 * streams - 2 * nodes) << "as is promised";
+    EXPECT_LT(after.back().gap_frames - before.gap_frames, frames / 20);
+  }
+  EXPECT_THAT(troubles, testing::ElementsAre("intake_narrow"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, IntakeThatQueues, testing::Range(1, 5));

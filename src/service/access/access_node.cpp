@@ -54,7 +54,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
         health_(directory, links_, counters_,
                 std::bind_front(&sharing::AccessPolicy::set_trust, &policy_)),
         fetcher_(directory, plant_of(config), buffer_, links_, health_, counters_,
-                 std::bind_front(&State::fetched, this)),
+                 std::bind_front(&State::fetched, this),
+                 std::bind_front(&Supply::is_wanted, &supply_)),
         supply_(directory, policy_, sender_, buffer_, flash_, fetcher_, counters_),
         boxes_(config, store, clock_, network, counters_),
         sender_(plant_of(config), directory, network, supply_, *this, counters_, config.lanes,
@@ -205,7 +206,8 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
   void follow(Time now, const flash::Ranking& ranking) {
     wake(now);
     // No title makes way for one that cannot be had.
-    flash_->follow(now, links_.count_up() > 0 ? ranking : flash::Ranking{});
+    const bool can_fill = links_.count_up() > 0 && !gauges_.is_choked();
+    flash_->follow(now, can_fill ? ranking : flash::Ranking{});
   }
 
   bool has_on_flash(TitleId title) const {
@@ -286,10 +288,12 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     govern(now, lag);
     upstream_.review_beacons(now);
     if (!boxes_.knows_date(now)) upstream_.ask_date(now);
-    health_.review(now, governor_.excuses_servers());
+    health_.review(now, governor_.excuses_servers(), gauges_.is_choked());
     if (health_.finds_damage(now)) damage_.excuse();
-    gauges_.review_intake(now, fetcher_.use(), health_.most_lose_film(), upstream_.intake(),
-                          links_);
+    const ByteCount padding = gauges_.review_intake(now, fetcher_.use(), health_.most_lose_film(),
+                                                    upstream_.intake(), links_);
+    if (padding > ByteCount{}) fetcher_.pad(now, padding, policy_.titles_fed(), boxes_.date(now));
+    fetcher_.limit_asks(now, gauges_.for_repair());
     fetcher_.set_late(governor_.rations_asks());
     for (const auto& [server, address] : directory_.servers) {
       links_.call(now, raw(server), address);

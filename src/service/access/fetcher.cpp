@@ -10,6 +10,10 @@ using namespace std::chrono_literals;
 
 constexpr Backoff kRetry{80ms, 640ms};
 constexpr Duration kLifetime = 500ms;  // unless somebody asks for the block again
+constexpr Duration kPaddingComesWithin = 2s;
+// An ask that is repeated sooner only puts a second copy into the queue.
+constexpr Duration kPacketsComeThroughChoke = 100ms;
+constexpr Duration kBlockComesThroughChoke = 300ms;
 constexpr std::size_t kMaxMissing = 16'384;
 
 // A node that falls behind loses packets, and asking for them all would bury it. So over a second
@@ -63,7 +67,7 @@ wire::link::Ask ask_for(const wire::BlockName& name, const transport::PacketList
 
 Fetcher::Fetcher(const Directory& directory, const transport::Hop& plant, SynchBuffer& buffer,
                  transport::Links& links, ServerHealth& health, transport::Counters& counters,
-                 Arrived arrived)
+                 Arrived arrived, IsWanted is_wanted)
     : directory_(directory),
       stream_bytes_(plant.stream_bytes()),
       buffer_(buffer),
@@ -71,6 +75,7 @@ Fetcher::Fetcher(const Directory& directory, const transport::Hop& plant, SynchB
       health_(health),
       counters_(counters),
       arrived_(std::move(arrived)),
+      is_wanted_(std::move(is_wanted)),
       reassembler_(limits_for(plant), *this),
       datagrams_(kAskDatagramsPerSecond, kAskDatagramsAtOnce) {}
 
@@ -85,6 +90,7 @@ void Fetcher::receive(Time now, Address from, const wire::Packets& packets) {
   const double part = static_cast<double>(packets.count()) / static_cast<double>(shape.packets());
   use_.arrived += from_stream_seconds(part * shape.bytes / stream_bytes_);
   use_.packets += packets.count();
+  if (now < padding_ends_at_ && padding_.contains(packets.first.block)) return;
   if (last_record_->take_sample(packets.first.block, packets.first.shape, packets.count())) return;
   reassembler_.receive(now, from, packets);
 }
@@ -144,6 +150,7 @@ bool Fetcher::pursue(Time now, const wire::BlockName& name) {
 
 bool Fetcher::fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first) {
   if (pursue(now, name)) return false;
+  padding_.erase(name);
   if (missing_.size() == kMaxMissing) {
     ++counters_["fetch_table_full"];
     return false;
@@ -151,6 +158,28 @@ bool Fetcher::fetch(Time now, const wire::BlockName& name, std::optional<ServerI
   ++counters_[name.track == wire::Track::kScan ? "pictures_fetched" : "blocks_fetched"];
   agenda_.put(missing_[name] = {{}, name, first, 0, now + kLifetime}, now);
   return true;
+}
+
+void Fetcher::pad(Time now, ByteCount film, std::span<const TitleId> titles, Date date) {
+  padding_.clear();
+  padding_ends_at_ = now + kPaddingComesWithin;
+  std::map<ServerId, std::vector<wire::link::Ask>> asks;
+  while (film > ByteCount{} && !titles.empty()) {
+    const Title* title = directory_.find(titles[random_.below(titles.size())]);
+    if (title == nullptr) break;
+    film -= block_size(*title);
+    const Timeline& timeline = title->timeline;
+    const BlockIndex blocks =
+        timeline.block_from(std::min(timeline.length(), timeline.live_edge(date)));
+    const wire::BlockName name{title->id, wire::Track::kPlay,
+                               static_cast<BlockIndex>(random_.below(std::max(1, blocks)))};
+    const auto server = choose(title->id, std::nullopt, name.index);
+    if (!server || missing_.contains(name) || reassembler_.has_part_of(name)) continue;
+    padding_.insert(name);
+    asks[*server].push_back(ask_for(name, {}, false));
+  }
+  ++counters_["intake_trials"];
+  for (const auto& [server, list] : asks) links_.ask(now, raw(server), list);
 }
 
 void Fetcher::advance(Time now) {
@@ -213,8 +242,25 @@ bool Fetcher::may_ask(Time now, const wire::BlockName& name, std::size_t packets
   const Title* title = directory_.find(name.title);
   if (title == nullptr) return false;
   const Seconds part = static_cast<double>(packets * wire::kMaxPayload) / stream_bytes_;
-  asked_for_.add(now, packets == 0 ? to_stream_seconds(block_size(*title)) : part);
+  const Seconds film = packets == 0 ? to_stream_seconds(block_size(*title)) : part;
+  if (ask_credit_ && name.track == wire::Track::kPlay) {
+    if (doubtful || *ask_credit_ <= 0 || answers_due_.contains(name) || !is_wanted_(now, name)) {
+      return false;
+    }
+    answers_due_[name] = now + (packets == 0 ? kBlockComesThroughChoke : kPacketsComeThroughChoke);
+    *ask_credit_ -= film;
+  }
+  asked_for_.add(now, film);
   return true;
+}
+
+void Fetcher::limit_asks(Time now, Rate most) {
+  constexpr Seconds kSavedFor = 0.25;
+  const Seconds elapsed = to_seconds(now - std::exchange(credited_at_, now));
+  absl::erase_if(answers_due_, [now](const auto& entry) { return now >= entry.second; });
+  if (most == Rate::unlimited()) return ask_credit_.reset();
+  const double streams = to_streams(most);
+  ask_credit_ = std::min(ask_credit_.value_or(0) + elapsed * streams, kSavedFor * streams);
 }
 
 std::optional<ServerId> Fetcher::choose(TitleId title, std::optional<ServerId> first,

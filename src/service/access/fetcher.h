@@ -1,12 +1,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <functional>
 #include <optional>
 
 #include "base/core/directory.h"
+#include "base/core/random.h"
 #include "protocol/transport/link/links.h"
 #include "protocol/transport/measure/intake_meter.h"
 #include "protocol/transport/meters.h"
@@ -22,10 +24,11 @@ namespace kvod::access {
 class Fetcher final : transport::Reassembler::Owner {
  public:
   using Arrived = std::function<void(Time, const wire::BlockName&)>;
+  using IsWanted = std::function<bool(Time, const wire::BlockName&)>;
 
   Fetcher(const Directory& directory, const transport::Hop& plant, SynchBuffer& buffer,
           transport::Links& links, ServerHealth& health, transport::Counters& counters,
-          Arrived arrived);
+          Arrived arrived, IsWanted is_wanted);
 
   // Film is taken only from servers that have been introduced.
   void introduce(ServerId server, Address address) { servers_[address] = server; }
@@ -36,11 +39,15 @@ class Fetcher final : transport::Reassembler::Owner {
   bool fetch(Time now, const wire::BlockName& name, std::optional<ServerId> first);
   // True if the block is here or under way, and then it is not given up for a while yet.
   bool pursue(Time now, const wire::BlockName& name);
+  // Asks for so much of these titles, only to try the link. It is thrown away as it comes.
+  void pad(Time now, ByteCount film, std::span<const TitleId> titles, Date date);
   // Their blocks are then opened as they come, until many in a row have been sound.
   void suspect_holders_of(TitleId title) { health_.suspect_holders_of(title); }
 
   // The node or its servers are, so much of what seems missing is only waiting in a queue.
   void set_late(bool late) { late_ = late; }
+  // Every 50 ms or so. Under a limit, it asks only for film that a viewer still wants.
+  void limit_asks(Time now, Rate most);
   const transport::IntakeMeter::Use& use() const { return use_; }
   void advance(Time now);
   Time deadline() const {
@@ -76,6 +83,10 @@ class Fetcher final : transport::Reassembler::Owner {
   bool late_ = false;
   transport::Counters& counters_;
   Arrived arrived_;
+  IsWanted is_wanted_;
+  std::optional<Seconds> ask_credit_;  // of one stream, while the link is choked
+  Time credited_at_{};
+  absl::flat_hash_map<wire::BlockName, Time> answers_due_;  // likewise
   transport::Reassembler reassembler_;
   absl::flat_hash_map<Address, ServerId> servers_;
   std::optional<Address> last_server_;  // packets come in runs
@@ -83,6 +94,9 @@ class Fetcher final : transport::Reassembler::Owner {
   transport::SlidingWindow taken_in_{std::chrono::seconds(1)};  // seconds of one stream
   transport::SlidingWindow asked_for_{std::chrono::seconds(1)};
   transport::TokenBucket datagrams_;  // of asks
+  Random random_{1};
+  absl::flat_hash_set<wire::BlockName> padding_;
+  Time padding_ends_at_{};
   transport::Agenda<Missing> agenda_;
   absl::node_hash_map<wire::BlockName, Missing> missing_;
 };

@@ -30,6 +30,7 @@ Gauges::Gauges(const Config& config, const Directory& directory, const Sessions&
     : config_(config),
       directory_(directory),
       sessions_(sessions),
+      boxes_(boxes),
       sender_(sender),
       policy_(policy),
       governor_(governor),
@@ -106,15 +107,23 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
 }
 
 // A node that is late loses film in its own sockets.
-void Gauges::review_intake(Time now, const transport::IntakeMeter::Use& use, bool most_lose_film,
-                           IntakeShares& shares, transport::Links& links) {
-  intake_.advance(now, use, most_lose_film && !governor_.excuses_servers(),
-                  links.shared_queue(now));
+ByteCount Gauges::review_intake(Time now, const transport::IntakeMeter::Use& use,
+                                bool most_lose_film, IntakeShares& shares,
+                                transport::Links& links) {
+  const ByteCount padding =
+      intake_.advance(now, use,
+                      {.shared = most_lose_film && !governor_.excuses_servers(),
+                       .queue = links.shared_queue(now),
+                       .feeds = policy_.intake(now),
+                       .date = boxes_.date(now).time_since_epoch()});
+  policy_.fit_intake(now, intake_.choked_to(now));
   const Rate feeds = policy_.intake(now);
   shares.set_link(feeds, intake_.spare_beside(feeds, now));
+  for_repair_ = intake_.for_repair(feeds, now);
   if (intake_.was_overrun(now)) shares.ration(now);
   links.set_intake(
       {.is_full = intake_.can_drain_queue(feeds, now), .is_narrow = intake_.is_suspect()});
+  return padding;
 }
 
 Troubles Gauges::troubles() const {

@@ -23,13 +23,15 @@ class Gauges {
   // `lateness`: the longest that the node, or most of its servers, have lately been held up.
   void review(Time now, Duration lag, Duration lateness);
   // As often. It gives `shares` what the servers may send beside the node's feeds, and has `links`
-  // tell them of a queue that is not theirs.
-  void review_intake(Time now, const transport::IntakeMeter::Use& use, bool most_lose_film,
-                     IntakeShares& shares, transport::Links& links);
+  // tell them of a queue that is not theirs. Returns the padding to fetch, for a trial of the link.
+  ByteCount review_intake(Time now, const transport::IntakeMeter::Use& use, bool most_lose_film,
+                          IntakeShares& shares, transport::Links& links);
   void note_strain(Time now, const Strain& strain);
   EchoPanel& panel() { return panel_; }
   const EchoPanel& panel() const { return panel_; }
 
+  Rate for_repair() const { return for_repair_; }  // of what the link brings in
+  bool is_choked() const { return for_repair_ != Rate::unlimited(); }
   Rate budget() const { return config_.streams; }
   Rate capacity() const { return limits_.streams; }
   Rate contended_capacity() const { return processors_.contended_capacity(); }
@@ -43,6 +45,7 @@ class Gauges {
   Config config_;
   const Directory& directory_;
   const Sessions& sessions_;
+  const Boxes& boxes_;
   transport::Sender& sender_;
   sharing::AccessPolicy& policy_;
   capacity::Governor& governor_;
@@ -51,7 +54,8 @@ class Gauges {
   transport::IntakeMeter intake_;
   EchoPanel panel_;
   sharing::AccessLimits limits_;  // that policy was last given
-  Seconds waited_for_time_ = 0;   // by controls, when the strain was last noted
+  Rate for_repair_ = Rate::unlimited();
+  Seconds waited_for_time_ = 0;  // by controls, when the strain was last noted
 };
 
 }  // namespace kvod::access

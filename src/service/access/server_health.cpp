@@ -70,9 +70,9 @@ void ServerHealth::suspect_holders_of(TitleId title) {
   }
 }
 
-void ServerHealth::review(Time now, bool late) {
+void ServerHealth::review(Time now, bool late, bool is_choked) {
   const double kept = std::exp(-to_seconds(now - std::exchange(reviewed_at_, now)) / kRemembered);
-  const bool own_fault = is_own_fault();
+  const bool own_fault = is_choked || is_own_fault();
   for (auto& [server, record] : records_) {
     const bool up = links_.is_up(raw(server));
     record.fade(late || !up ? 0 : kept);

@@ -71,7 +71,8 @@ class ServerHealth {
   void suspect_holders_of(TitleId title);
 
   // Every 50 ms or so. A node that runs late loses film by its own fault.
-  void review(Time now, bool late);
+  // No server is blamed while the node's own link `is_choked`.
+  void review(Time now, bool late, bool is_choked);
   // Of those in use, so that the fault is likely on the node's own link.
   bool most_lose_film() const;
   bool finds_damage(Time now) const;  // lately, in any server's film

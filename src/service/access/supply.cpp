@@ -97,6 +97,11 @@ std::vector<BlockRange> Supply::pins(Time now, TitleId title, Track track) const
   return pins;
 }
 
+bool Supply::is_wanted(Time now, const wire::BlockName& name) const {
+  return std::ranges::any_of(pins(now, name.title, name.track),
+                             [&](BlockRange run) { return run.contains(name.index); });
+}
+
 std::vector<sharing::Reading> Supply::readings(Time now, TitleId title) const {
   BlockSet awaited;
   for (const BlockRange run : sender_.awaited(title, Track::kPlay)) awaited.insert(run);

@@ -33,6 +33,7 @@ class Supply final : public transport::BlockSource, public SynchBuffer::Readers 
   // A node that is late has yet to read much of what seems overdue, or its servers to send it.
   void set_late(Time now, bool late);
 
+  bool is_wanted(Time now, const wire::BlockName& name) const;  // by any viewer
   void serve(Time now, Session& session, const wire::Fetch& fetch);
   std::vector<BlockRange> pins(Time now, TitleId title, Track track) const override;
   std::vector<sharing::Reading> readings(Time now, TitleId title) const override;

@@ -11,6 +11,15 @@ constexpr Duration kLagOfLateFilm = 3 * capacity::Governor::kBeat;
 
 std::size_t streams_in(Rate rate) { return static_cast<std::size_t>(to_streams(rate)); }
 
+// The nodes of a hub share a link. A queue that several hubs see is more likely the servers' own.
+bool are_of_one_hub(const std::vector<transport::Links::PeerId>& nodes,
+                    const Directory& directory) {
+  if (nodes.size() < 2) return !nodes.empty();
+  const std::vector<AccessId> hub = directory.hub_of(AccessId{nodes.front()});
+  return std::ranges::all_of(
+      nodes, [&](auto node) { return std::ranges::count(hub, AccessId{node}) > 0; });
+}
+
 }  // namespace
 
 Gauges::Gauges(const transport::Hop& hop, const Directory& directory, transport::Sender& sender,
@@ -69,7 +78,7 @@ void Gauges::govern(Time now, Duration lag, const transport::Links& links) {
 
 void Gauges::advance(Time now, Duration lag, transport::Links& links) {
   transport::LinkMeter::Use use = sender_.link_use();
-  use.some_are_spared = links.one_peers_intake_is_full();
+  use.some_are_spared = are_of_one_hub(links.peers_with_full_intakes(), directory_);
   const transport::LinkMeter::Orders orders = link_.advance(now, use, delays_.size());
   // A finding rests on echoes from access nodes. One that has found its own link narrow explains
   // them, and goes on doing so until the finding ends.

@@ -58,6 +58,10 @@ void AccessPolicy::stood_still(Time now, Duration pause) {
 void AccessPolicy::set_limits(Time now, const AccessLimits& limits) {
   apply(now, [&](State& state) { state.set_limits(now, limits); });
 }
+void AccessPolicy::fit_intake(Time now, Rate link) {
+  if (link == Rate::unlimited() && !state_->feeds_.is_choked()) return;
+  apply(now, [&](State& state) { state.fit_intake(now, link); });
+}
 void AccessPolicy::set_hears_groups(Time now, bool hears) {
   apply(now, [&](State& state) { state.set_hears_groups(now, hears); });
 }
@@ -193,18 +197,10 @@ const Timeline* AccessPolicy::timeline_of(ViewerId id) const {
   return viewer == nullptr ? nullptr : &viewer->film->timeline;
 }
 
-// The nearest ahead of it.
 FeedView AccessPolicy::feed_of(ViewerId id) const {
   const Viewer* viewer = state_->find(id);
   if (viewer == nullptr) return {};
-  const Feed* source = nullptr;
-  for (const Feed& feed : viewer->film->feeds) {
-    if (feed.state != Feed::State::kGranted) continue;
-    const bool feeds_it = viewer->mode == Mode::kScan
-                              ? feed.use == Use::kScan
-                              : feed.carries_play() && feed.phase >= viewer->need() - kLeadSlack;
-    if (feeds_it && (source == nullptr || feed.phase < source->phase)) source = &feed;
-  }
+  const Feed* source = Feeds::nearest_to(*viewer);
   return source == nullptr ? FeedView{} : FeedView{source->server, source->stream};
 }
 
@@ -285,12 +281,21 @@ AccessFigures AccessPolicy::figures(Time now) const {
 // Feeds that have yet to begin are worth leaving out only if the link may be nearly full.
 Rate AccessPolicy::intake(Time now) const {
   if (const Rate most = state_->feeds_.intake();
-      most < std::min(state_->limits_.streams, state_->limits_.intake) / 2) {
+      most < std::min(state_->limits_.streams, state_->limits_.intake) / 2 &&
+      !state_->feeds_.is_choked()) {
     return most;
   }
   Rate flowing;
   for (const auto& [id, film] : state_->films_) flowing += Feeds::flowing(film, now);
   return flowing;
+}
+
+std::vector<TitleId> AccessPolicy::titles_fed() const {
+  std::vector<TitleId> titles;
+  for (const Film* film : state_->films()) {
+    if (film->needs_servers() && !film->viewers.empty()) titles.push_back(film->id);
+  }
+  return titles;
 }
 
 Rate AccessPolicy::leased_in(const ServiceGroup& group) const {

@@ -159,6 +159,9 @@ class AccessPolicy {
   void stood_still(Time now, Duration pause);
   void set_limits(Time now, const AccessLimits& limits);
   // Whether the servers' multicast reaches the node.
+  // Every 50 ms or so, with all that a choked link brings in. Viewers whose feeds do not fit it
+  // wait.
+  void fit_intake(Time now, Rate link);
   void set_hears_groups(Time now, bool hears);
   // A track that the node can read by name, from its flash, needs no server and no buffer. When
   // one is lost, its viewers are crowded out.
@@ -206,6 +209,7 @@ class AccessPolicy {
   BlockSet unfilled(TitleId title, Track track) const;
   // What its feeds bring in just now, at their own pace.
   Rate intake(Time now) const;
+  std::vector<TitleId> titles_fed() const;  // that have viewers, and need the servers
   AccessFigures figures(Time now) const;
   Rate leased_in(const ServiceGroup& group) const;
   // Roughly the bytes that its records take. It walks them all.

@@ -93,10 +93,12 @@ void Links::compare_peers(Time now) {
   }
 }
 
-bool Links::one_peers_intake_is_full() const {
-  return std::ranges::count_if(std::views::values(peers_), [](const Peer& peer) {
-           return peer.link.up() && peer.link.peers_intake().is_full;
-         }) == 1;
+std::vector<Links::PeerId> Links::peers_with_full_intakes() const {
+  std::vector<PeerId> full;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.link.up() && peer.link.peers_intake().is_full) full.push_back(id);
+  }
+  return full;
 }
 
 std::size_t Links::count_sound_intakes() const {

@@ -78,7 +78,7 @@ class Links {
   bool most_peers_find_others_late() const;
   // So a delay on the way there says nothing of this end's link. If several say so at once, what
   // they have in common is more likely their servers.
-  bool one_peers_intake_is_full() const;
+  std::vector<PeerId> peers_with_full_intakes() const;
   // The peers that are up, and have not found their own links narrow on the way in.
   std::size_t count_sound_intakes() const;
   void set_intake(Link::Intake own);

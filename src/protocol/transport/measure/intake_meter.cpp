@@ -37,7 +37,9 @@ constexpr Duration kShortQueue = 3ms;  // which a server already takes for a sig
 constexpr Duration kQueueLingers = 300ms;
 constexpr Duration kLongQueue = 20ms;  // more than another route through a core would add
 constexpr Duration kStanding = 300ms;
-constexpr Duration kChokeLapse = 15s;  // as a server's finding does
+constexpr Duration kQueueUnseen = 120ms;  // a full link loses the frames that would show it
+constexpr Duration kChokeProof = 400ms;
+constexpr double kLostInBursts = 0.15;  // took none of the link, so it can be asked for besides
 
 // Feeds overlap while streams merge, and may fill the link. Starts must still gain on their film.
 constexpr double kLeastSpare = 0.05;
@@ -45,17 +47,24 @@ constexpr Rate kOneStart = from_streams(2);
 
 }  // namespace
 
-void IntakeMeter::advance(Time now, const Use& use, bool shared, Duration queue) {
+ByteCount IntakeMeter::advance(Time now, const Use& use, const Signs& signs) {
+  const Duration queue = signs.queue;
   if (queue > kShortQueue) queued_at_ = now;
+  queued_since_ = now < queued_at_ + kQueueUnseen ? std::min(queued_since_, now) : kNever;
   long_queue_since_ = queue > kLongQueue ? std::min(long_queue_since_, now) : kNever;
   const Seconds step = readings_.empty() ? 0 : to_seconds(now - readings_.back().at);
   for (Rate* best : {&best_burst_, &best_load_}) *best = *best * std::exp(-step / kProofFadesIn);
   readings_.push_back({now, use});
-  if (now < readings_.front().at + kBurst) return;
+  if (now < readings_.front().at + kBurst) return {};
   while (readings_[1].at + kLoad <= now) readings_.pop_front();
   weigh_bursts(now);
-  weigh_load(now, shared);
-  weigh_choke(now, shared);
+  weigh_load(now, signs.shared);
+  look_for_choke(now, signs);
+  if (choke_ && choke_->is_over(now)) choke_.reset();
+  if (!choke_) return {};
+  const Rate arriving = now > held_up_at_ + kStanding ? last(2 * kBurst).arriving : Rate{};
+  return choke_->advance(now, signs.date, {arriving, queue > kShortQueue || last(kBurst).loses},
+                         signs.feeds);
 }
 
 IntakeMeter::Spell IntakeMeter::last(Duration length) const {
@@ -93,7 +102,9 @@ bool IntakeMeter::is_saturated() const {
   return true;
 }
 
-bool IntakeMeter::was_overrun(Time now) const { return now < overrun_at_ + kOverrunRemembered; }
+bool IntakeMeter::was_overrun(Time now) const {
+  return choke_ || now < overrun_at_ + kOverrunRemembered;
+}
 
 // A link is never idle while it has a queue, so it then brings in as much as in any burst.
 bool IntakeMeter::has_standing_queue(Time now) const {
@@ -102,21 +113,26 @@ bool IntakeMeter::has_standing_queue(Time now) const {
 }
 
 bool IntakeMeter::can_drain_queue(Rate feeds, Time now) const {
-  return now < queued_at_ + kQueueLingers && readings_.size() > 1 &&
-         feeds < std::max(last(kBurst).arriving, last(kLoad).arriving);
+  if (now >= queued_at_ + kQueueLingers || readings_.size() < 2) return false;
+  const Rate burst = last(kBurst).arriving;
+  return burst < kSafe * budget_ || feeds < std::max(burst, last(kLoad).arriving);
 }
 
 // A longer route delays all servers' film too, but loses none. A lossy link loses it, but delays
 // none. Only a full queue on this node's own link does both.
-void IntakeMeter::weigh_choke(Time now, bool shared) {
-  const auto [arriving, loses] = last(kBurst);
-  const bool queues = long_queue_since_ <= now - kBurst && now > held_up_at_ + kStanding;
-  if (queues && (choke_ || (shared && loses))) choke_ = {choke_ ? choke_->streams : arriving, now};
-  if (choke_ && now > choke_->confirmed_at + kLoad &&
-      (now >= choke_->confirmed_at + kChokeLapse ||
-       last(kLoad).arriving > kDisproves * choke_->streams)) {
-    choke_.reset();
+void IntakeMeter::look_for_choke(Time now, const Signs& signs) {
+  // A link that is kept nearly full has a queue and a loss now and then.
+  const Duration proof = choke_ ? kLoad : kChokeProof;
+  if (!signs.shared || queued_since_ > now - proof || now <= held_up_at_ + proof) return;
+  const auto [arriving, loses] = last(proof - kBurst);
+  if (!loses || arriving >= std::min(signs.feeds, kSafe * budget_)) return;
+  const Rate streams = std::max(arriving, kOneStart);
+  if (choke_) {
+    choke_->narrow_to(now, streams);
+  } else {
+    choke_.emplace(now, streams, signs.feeds);
   }
+  queued_since_ = now;
 }
 
 void IntakeMeter::weigh_load(Time now, bool shared) {
@@ -139,12 +155,21 @@ void IntakeMeter::weigh_load(Time now, bool shared) {
 }
 
 Rate IntakeMeter::capacity(Time now) const {
+  if (choke_) return choke_->offered();
   if (narrow_) return narrow_->streams;
   return std::max(budget_, (was_overrun(now) ? kSafe : kTried) * best_burst_);
 }
 
 Rate IntakeMeter::spare_beside(Rate feeds, Time now) const {
   return std::max({capacity(now) - feeds, kLeastSpare * capacity(now), kOneStart});
+}
+
+// Film that only waits in a long queue would be asked for again, and keep that queue full.
+Rate IntakeMeter::for_repair(Rate feeds, Time now) const {
+  if (!choke_) return Rate::unlimited();
+  const Rate spare = std::max(choke_->streams() - feeds, kLeastSpare * choke_->streams());
+  return long_queue_since_ <= now - kStanding ? spare / 2
+                                              : spare + kLostInBursts * choke_->streams();
 }
 
 Rate IntakeMeter::for_feeds(Time now) const {
@@ -154,12 +179,12 @@ Rate IntakeMeter::for_feeds(Time now) const {
 }
 
 Troubles IntakeMeter::troubles() const {
-  const std::optional<Finding>& finding = narrow_ ? narrow_ : choke_;
-  if (!finding) return {};
+  if (!is_suspect()) return {};
+  const Rate streams = choke_ ? choke_->streams() : narrow_->streams;
   return {{"intake_narrow",
            fmt::format("its link brings in only about {:.0f} of its {:.0f} streams, so it takes no "
                        "more",
-                       to_streams(finding->streams), to_streams(budget_))}};
+                       to_streams(streams), to_streams(budget_))}};
 }
 
 }  // namespace kvod::transport

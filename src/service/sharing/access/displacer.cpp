@@ -62,6 +62,37 @@ void Displacer::shed_viewers(std::span<Film* const> films, Time now) {
   }
 }
 
+// The feeds with the fewest viewers for their rate go first, and of those the newest.
+std::vector<Film*> Displacer::shed_feeds(std::span<Film* const> films, Rate excess, Time now) {
+  std::map<FeedId, std::vector<Viewer*>> readers;
+  for (const Film* film : films) {
+    for (Viewer* viewer : film->viewers) {
+      if (!viewer->admitted || viewer->mode == Mode::kPause) continue;
+      if (const Feed* feed = Feeds::nearest_to(*viewer)) readers[feed->id].push_back(viewer);
+    }
+  }
+  std::vector<std::pair<double, FeedId>> order;
+  order.reserve(readers.size());
+  for (const auto& [feed, viewers] : readers) {
+    const double streams = to_streams(viewers.front()->film->rate);
+    order.emplace_back(streams / static_cast<double>(viewers.size()), feed);
+  }
+  std::ranges::sort(order, std::greater{});
+  std::vector<Film*> changed;
+  for (auto next = order.begin(); next != order.end() && excess > Rate{}; ++next) {
+    const std::vector<Viewer*>& viewers = readers[next->second];
+    for (Viewer* viewer : viewers) {
+      displace(*viewer, now);
+      plant_.transport().drop(now, rider_of(viewer->id));
+    }
+    changed.push_back(viewers.front()->film);
+    excess -= changed.back()->rate;
+  }
+  std::ranges::sort(changed, {}, &Film::id);
+  changed.erase(std::ranges::unique(changed).begin(), changed.end());
+  return changed;
+}
+
 void Displacer::shed_film(std::vector<Film*> films, ByteCount excess, Time now) {
   constexpr Duration kShedFor = std::chrono::seconds(20);
   std::ranges::stable_sort(films, std::greater{}, &Film::longest_hold);

@@ -20,6 +20,9 @@ class Displacer {
   bool leases_fit() const { return plant_.budget().free_for(Priority::kFailover) >= Rate{}; }
   // Displaces viewers until the leases fit.
   void shed_viewers(std::span<Film* const> films, Time now);
+  // Displaces the readers of feeds that come to `excess`, and returns their titles. The feeds are
+  // given up when those are regrouped.
+  std::vector<Film*> shed_feeds(std::span<Film* const> films, Rate excess, Time now);
   // Undoes the merges that cost most, and gives up what their titles keep.
   void shed_film(std::vector<Film*> films, ByteCount excess, Time now);
 

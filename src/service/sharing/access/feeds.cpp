@@ -10,6 +10,10 @@ constexpr Duration kShortBreak = std::chrono::milliseconds(700);
 constexpr Seconds kUnnoticed = 0.5;
 // After that, a feed that has lost its server takes any holder that has room.
 constexpr Duration kChoosesFor = std::chrono::milliseconds(200);
+// Shares of a choked link. The rest is for starts and repair.
+constexpr double kChokedFeeds = 0.85;
+constexpr double kChokedControls = 0.9;
+constexpr double kChokedAtMost = 0.93;
 
 Feed& find(Film& film, FeedId id) { return *std::ranges::find(film.feeds, id, &Feed::id); }
 
@@ -22,6 +26,7 @@ void note_break(Film& film, Feed& feed, Time now) {
 }  // namespace
 
 bool Feeds::order(Film& film, Feed feed, Time now) {
+  if (feed.use == Use::kFill && is_choked()) return false;
   if (feed.use == Use::kFollow) {
     if (!servers_.is_up(feed.server)) return false;
     ask(film, feed);
@@ -40,6 +45,7 @@ bool Feeds::order(Film& film, Feed feed, Time now) {
     }
     if (!ask_next(film, feed, now)) return false;
   }
+  if (is_choked() && feed.use == Use::kLead) starting_ += bytes_in(kLead, film.rate);
   film.feeds.push_back(std::move(feed));
   return true;
 }
@@ -134,7 +140,8 @@ void Feeds::sync(Feed& feed) {
 void Feeds::release(const Film& film, Feed& feed) {
   unlist(feed.id);
   if (feed.state == Feed::State::kGranted || feed.in_flight) {
-    unsubscribe(feed.server, {feed.id, feed.use != Use::kFill && film.viewers.empty()});
+    unsubscribe(feed.server,
+                {feed.id, is_choked() || (feed.use != Use::kFill && film.viewers.empty())});
   }
   if (feed.leaving) unsubscribe(feed.leaving->first, {feed.leaving->second});
 }
@@ -153,6 +160,50 @@ Rate Feeds::flowing(const Film& film, Time now) {
     return feed.use != Use::kScan && feed.blocks.contains(film.coming(feed.phase, now).from);
   };
   return static_cast<double>(std::ranges::count_if(film.feeds, flows)) * film.rate;
+}
+
+const Feed* Feeds::nearest_to(const Viewer& viewer) {
+  const Feed* source = nullptr;
+  for (const Feed& feed : viewer.film->feeds) {
+    if (feed.state != Feed::State::kGranted) continue;
+    const bool feeds_it = viewer.mode == Mode::kScan
+                              ? feed.use == Use::kScan
+                              : feed.carries_play() && feed.phase >= viewer.need() - kLeadSlack;
+    if (feeds_it && (source == nullptr || feed.phase < source->phase)) source = &feed;
+  }
+  return source;
+}
+
+Rate Feeds::choke(Rate link, std::span<Film* const> films, Time now) {
+  link_ = link;
+  idle_ = {};
+  const Seconds elapsed = to_seconds(now - std::exchange(reviewed_at_, now));
+  if (!is_choked()) {
+    starting_ = {};
+    return {};
+  }
+  for (Film* film : films) {
+    release_if(*film, [](const Feed& feed) { return feed.use == Use::kFill; });
+    for (const Feed& feed : film->feeds) {
+      const bool is_idle = feed.state == Feed::State::kGranted && feed.use != Use::kScan &&
+                           !feed.blocks.contains(film->coming(feed.phase, now).from);
+      if (is_idle) idle_ += film->rate;
+    }
+  }
+  const Rate taken = intake() - idle_;
+  const Rate spare = std::max(link - taken, (1 - kChokedAtMost) * link);
+  starting_ = std::max(ByteCount{}, starting_ - bytes_in(elapsed, spare));
+  return taken > kChokedAtMost * link ? taken - kChokedFeeds * link : Rate{};
+}
+
+bool Feeds::has_room_for(Rate rate, bool has_picture) const {
+  return !is_choked() ||
+         intake() - idle_ + rate <= (has_picture ? kChokedControls : kChokedFeeds) * link_;
+}
+
+bool Feeds::has_spare_for_a_start() const {
+  constexpr Seconds kStartsTake = 0.3;
+  return !is_choked() || starting_ <= bytes_in(kStartsTake, (1 - kChokedFeeds) * link_);
 }
 
 Film* Feeds::film_of(FeedId feed) const {

@@ -56,6 +56,17 @@ class Feeds {
   Rate intake() const { return intake_.value(); }  // of them all
   // Of those that have a block due just now. A scan's pictures are asked for, and do not count.
   static Rate flowing(const Film& film, Time now);
+  // The granted feed that is nearest ahead of the viewer, or that its scan is charged to.
+  static const Feed* nearest_to(const Viewer& viewer);
+
+  // The link has narrowed to `link`, or is whole again if that is unlimited. Returns how much must
+  // be shed. Feeds that will begin later take nothing yet.
+  Rate choke(Rate link, std::span<Film* const> films, Time now);
+  bool is_choked() const { return link_ != Rate::unlimited(); }
+  // A viewer who has a picture may take a little more, since it mostly gives up another feed.
+  bool has_room_for(Rate rate, bool has_picture) const;
+  // Starts share a choked link's spare. Many at once would all be late, and be fetched twice.
+  bool has_spare_for_a_start() const;
 
  private:
   void unlist(FeedId feed);
@@ -69,6 +80,10 @@ class Feeds {
   AccessEffects& effects_;
   absl::flat_hash_map<FeedId, Film*> films_;
   capacity::Total intake_;
+  Rate link_ = Rate::unlimited();
+  Rate idle_;           // of the intake, when a choked link was last reviewed
+  ByteCount starting_;  // the leads that it has yet to bring
+  Time reviewed_at_{};
   FeedId last_id_{};
   bool unicast_ = false;
 };

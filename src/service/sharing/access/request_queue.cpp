@@ -138,6 +138,10 @@ bool RequestQueue::is_barred(const Viewer& newcomer, Time now) const {
     return plant_.falls_on_servers(film) > kFew &&
            (servers_.are_full(rate, now) || !servers_.could_back_flash(rate));
   }
+  if (newcomer.request->state != State::kAsking && feeds_.is_choked() &&
+      !feeds_.has_room_for(awaiting_servers() + rate, false)) {
+    return true;
+  }
   if (newcomer.request->state != State::kAsking &&
       feeds_.intake() + plant_.expected_guests() + rate > limits_.intake) {
     return true;
@@ -196,7 +200,9 @@ bool RequestQueue::attempt(Viewer& viewer, std::optional<Denial> denial, Time no
       request.state == State::kAsking || !first_for_plant_ || key <= *first_for_plant_;
   const Starter::Terms terms{
       .may_take = first,
-      .may_order = !turned_away && request.asks < kMostAsks,
+      .may_order = !turned_away && request.asks < kMostAsks &&
+                   feeds_.has_room_for(film.rate, viewer.admitted) &&
+                   feeds_.has_spare_for_a_start(),
       .may_start = first || first_awaits_ != Outcome::kNoStart,
       .scale = scale_of(viewer, now),
       .is_first_in_group = is_first_in_group(viewer, first_for_group_),

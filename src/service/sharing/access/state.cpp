@@ -301,6 +301,13 @@ void AccessPolicy::State::set_limits(Time now, const AccessLimits& limits) {
   if (!displacer_.leases_fit()) displacer_.shed_viewers(films(), now);
 }
 
+void AccessPolicy::State::fit_intake(Time now, Rate link) {
+  const std::vector<Film*> all = films();
+  const Rate excess = feeds_.choke(link, all, now);
+  if (excess <= Rate{}) return;
+  for (Film* film : displacer_.shed_feeds(all, excess, now)) regroup(*film, now);
+}
+
 void AccessPolicy::State::set_hears_groups(Time now, bool hears) {
   if (feeds_.is_unicast() != hears) return;
   feeds_.set_unicast(!hears);

@@ -22,6 +22,7 @@ class AccessPolicy::State {
 
   void stood_still(Duration pause);
   void set_limits(Time now, const AccessLimits& limits);
+  void fit_intake(Time now, Rate link);
   void set_hears_groups(Time now, bool hears);
   void set_resident(Time now, TitleId title, Track track, bool resident);
   void fill(Time now, const Title& title, Track track, const BlockSet& blocks);
