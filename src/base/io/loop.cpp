@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <span>
 #include <thread>
 #include <utility>
 
@@ -18,8 +17,6 @@ namespace {
 // Few enough that timers are not kept waiting behind busy sockets.
 constexpr int kEventsPerPoll = 32;
 constexpr Duration kLongestReading = std::chrono::milliseconds(25);
-// In the heap of timers. Siblings lie together, and each level costs a miss of the cache.
-constexpr std::size_t kChildren = 8;
 
 os::Descriptor make_event() {
   return os::Descriptor(os::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd"));
@@ -168,16 +165,15 @@ std::uint32_t Loop::take_number() {
 
 void Loop::sift(std::size_t index) {
   const Entry entry = timers_[index];
-  while (index > 0 && entry.when < timers_[(index - 1) / kChildren].when) {
-    place(timers_[(index - 1) / kChildren], index);
-    index = (index - 1) / kChildren;
+  while (index > 0 && entry.when < timers_[(index - 1) / 2].when) {
+    place(timers_[(index - 1) / 2], index);
+    index = (index - 1) / 2;
   }
-  while (kChildren * index + 1 < timers_.size()) {
-    const auto children = std::span(timers_).subspan(kChildren * index + 1);
-    const Entry& soonest = *std::ranges::min_element(
-        children.first(std::min(kChildren, children.size())), {}, &Entry::when);
-    if (entry.when <= soonest.when) break;
-    place(soonest, std::exchange(index, &soonest - timers_.data()));
+  for (std::size_t child = 2 * index + 1; child < timers_.size(); child = 2 * index + 1) {
+    if (child + 1 < timers_.size() && timers_[child + 1].when < timers_[child].when) ++child;
+    if (entry.when <= timers_[child].when) break;
+    place(timers_[child], index);
+    index = child;
   }
   place(entry, index);
 }

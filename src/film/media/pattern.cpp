@@ -22,15 +22,9 @@ void do_fastest(auto work) { work(); }
 
 }  // namespace
 
-// The line is made in a register: to load what has just been stored in pieces stalls the processor.
-Pattern::Pattern(TitleId title, FrameIndex frame) {
-  const std::uint64_t even = mix(raw(title) + frame);
-  const std::uint64_t odd = mix(raw(title) + ~frame);
-  do_fastest([=, next = next_.data()] {
-    const Line line =
-        Line{even, odd, even, odd, even, odd, even, odd} + Line{0, 0, 1, 1, 2, 2, 3, 3} * kStep;
-    std::memcpy(next, &line, sizeof line);
-  });
+Pattern::Pattern(TitleId title, FrameIndex frame)
+    : next_{mix(raw(title) + frame), mix(raw(title) + ~frame)} {
+  for (std::size_t word = 2; word < next_.size(); ++word) next_[word] = next_[word - 2] + kStep;
 }
 
 void Pattern::fill_next(std::span<std::uint8_t> out) {
