@@ -114,6 +114,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Lent pages come back by the kernel's word](lent-pages.md)
 - [Fewer trains to groups, and beside them](fewer-trains.md)
 - [Film on its way in: a node's reading, a server's blocks, and flash](reading-and-sealing.md)
+- [Fewer cores for the same night](fewer-cores-for-the-same-night.md)
 
 ## The box
 

@@ -20,7 +20,7 @@ Two more were only thought through. A rest of 3 s is another guess, and keeps 3 
 - The kernel does not say whether a failed send took a number. So loans have a socket of their own. After a failure it lends no more, and is replaced once its loans are back. Trains are copied meanwhile, and for 1,000 messages.
 - The kernel copies a loan that it delivers on this machine, as to a container, and more slowly than a plain send. It says so, and the lender then rests in the same way.
 
-**What is left, and why.** A node whose address is in 127.0.0.0/8, as in `kvod up` and `kvod run`, still uses `vmsplice`. Its packets go straight to a socket, so none waits for ARP or a card.
+**What is left, and why.** A node whose address is in 127.0.0.0/8, as in `kvod up`, still uses `vmsplice`. So does `kvod run`, [which this rule had at first left out](fewer-cores-for-the-same-night.md). Its packets go straight to a socket, so none waits for ARP or a card.
 But a reader that is over 0.2 s late may find other sealed film in its place, and must ask again. No call tells when a local reader has read. Copying would cost the sender 10.5 µs a train, which by [the count of trains](the-cost-of-bytes.md) is 130 µs on a viewer-second of 434.
 
 **Wrong guess.** With sender and reader on one thread, copying seemed as cheap as lending (12.4 against 13.8), since the copy stays in that core's cache. Two cores showed the figures above.
