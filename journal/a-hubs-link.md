@@ -78,3 +78,17 @@ A hub whose nodes were all cut or narrowed had "no path", which excused everythi
 What is on flash is read from the simulator's drive, and not from the node.
 
 The swarm draws a dark street, a halved link or a cut in 8% of its evenings each. Their stream was picked so that no evening that a test pins draws any.
+
+## Fresh evenings
+
+Of 326 evenings from seed 7601001, 310 passed. That is far from 990 in 1,000.
+
+| Drawn | Evenings | Failed | Traced to |
+|---|---|---|---|
+| A halved link | 31 | 6 | All had films of 24 kbit/s. Three of the four that were tried at 100 passed. In an earlier such evening the node saw almost no lost packets, and found the choke after 10 s. A block is then about one packet, and only loss within a block is counted. Messages also took a third of that link |
+| A dark street | 29 | 4 | Three overfilled a tight service group, and the two that were tried passed in a wide one. The other was one stall before the power cut |
+| A cut | 22 | 1 | Seeks waited for small servers, before the cut |
+| None of these | 244 | 5 | Only read. Two follow a restart of every node, one a lossy node, one a node's death, and one is a stall of 21 ms in the opening rush |
+
+A street that shared one film is the worst case. Of 70 such boxes in a group of 70, which came back over 4 s after 27 newcomers had got in, about 45 had no picture in time, on three seeds of three. With no newcomers one seed of three still failed.
+Their saved places are seconds apart, so each opens a stream, and a full group has no room for a merge. Keeping a whole stream for each dark box would cure the newcomers' part, and was not tried.
