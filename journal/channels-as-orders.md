@@ -30,6 +30,9 @@ New orders are stored before those that they replace are withdrawn, so a crash l
 
 A programme with a wrong year would have ordered 8,760 hours. We saw that while writing the fuzzer's check, hence the limit of 21 days.
 
+An independent tester found that a programme which the operator had stopped, as for a blackout, was recorded again by the next loading. Its order was finished, and so out of sight. We had seen that case and thought it rare, but guides are loaded all day.
+The cure needs no new record: every moment of a channel's guides has had an order, so a moment that nothing records now was taken away on purpose.
+
 ## Where a viewer begins and finishes
 
 | Option | Verdict |

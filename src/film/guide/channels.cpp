@@ -71,7 +71,8 @@ Channel::Terms checked(const std::string& name, Channel::Terms terms) try {
   terms.set_guide_id(canonical(terms.guide_id()));
   store::Catalog::check_text("a channel's guide id", terms.guide_id());
   for (const std::string& url : terms.urls()) capture::FeedUrl::parse(url);
-  if (std::isnan(terms.keep_days()) || terms.keep_days() <= 0 || terms.keep_days() > kMostDaysKept) {
+  if (std::isnan(terms.keep_days()) || terms.keep_days() <= 0 ||
+      terms.keep_days() > kMostDaysKept) {
     throw Error("a channel is kept for over 0 days, and {} at most", kMostDaysKept);
   }
   if (std::max(terms.pad_before_s(), terms.pad_after_s()) > kLongestPad) {
@@ -238,7 +239,8 @@ Loaded Channels::load(std::string_view xmltv, const Headend& headend) {
       const Changes changes =
           apply_guide(after, listed->second, all.unfinished[channel.name()], taken, now_());
       if (!write(stored, after, changes, all.revisions)) continue;
-      const std::size_t withdrawn = std::ranges::count_if(changes.amended, capture::is_called_off);
+      const std::size_t withdrawn = std::ranges::count_if(
+          changes.amended, [](const Order& order) { return order.programme().withdrawn(); });
       loaded.added += changes.added.size();
       loaded.withdrawn += withdrawn;
       loaded.amended += changes.amended.size() - withdrawn;

@@ -114,6 +114,20 @@ bool differ(const Listing& one, Listing other) {
   return one.SerializeAsString() != other.SerializeAsString();
 }
 
+// Every moment of the channel's guides has had an order. So if nothing records this one, the
+// operator has stopped or purged that, and it stays off until the next.
+std::optional<Listing> blackout_in(const Channel& channel, std::span<const Order> unfinished,
+                                   Ms now) {
+  if (now < channel.guide_from_ms() || now >= channel.ordered_until_ms()) return std::nullopt;
+  Ms next = channel.ordered_until_ms();
+  for (const Order& order : unfinished) {
+    if (order.programme().withdrawn() || order.until_ms() <= now) continue;
+    if (order.from_ms() <= now) return std::nullopt;
+    next = std::min(next, order.programme().starts_ms());
+  }
+  return span_of(now / kSecond * kSecond, next);
+}
+
 // Works out the changes that one loading makes to one channel.
 class Correction {
  public:
@@ -124,6 +138,10 @@ class Correction {
       (is_a_hole(order.programme()) ? holes_ : programmes_).insert(&order);
       taken_.film_ids.insert(order.film_id());
       in_use_.insert(order.name());
+    }
+    if (const std::optional<Listing> rest = blackout_in(channel, unfinished, now)) {
+      is_blacked_out_ = true;
+      covered_.push_back(*rest);
     }
   }
 
@@ -171,13 +189,14 @@ class Correction {
     });
     covered_.push_back(span_of(until, until));
     std::ranges::sort(covered_, {}, &Listing::starts_ms);
-    const Ms padding = kSecond * (channel_.terms().pad_before_s() + channel_.terms().pad_after_s());
+    Ms recorded_until = from;
     std::vector<Listing> hours;
     for (const Listing& next : covered_) {
-      if (next.starts_ms() - from > padding) {
+      if (padded_start(channel_, next) > recorded_until) {
         std::ranges::move(hours_between(from, next.starts_ms()), std::back_inserter(hours));
       }
       from = std::max(from, next.ends_ms());
+      recorded_until = std::max(recorded_until, padded_end(channel_, next));
     }
     const auto is_that_hour = [](const Order& order, const Listing& hour) {
       return order.programme().starts_ms() == hour.starts_ms();
@@ -233,6 +252,7 @@ class Correction {
 
   // One whose recording is over already is not begun again.
   void order_anew(const Listing& listing) {
+    if (is_blacked_out_ && listing.starts_ms() <= now_) return covered_.push_back(listing);
     Order order = draft(channel_, listing, now_);
     const bool was_recorded = listing.starts_ms() <= now_ && taken_.names.contains(order.name());
     if (listing.ends_ms() > now_ && !was_recorded) add(std::move(order));
@@ -262,7 +282,7 @@ class Correction {
 
   // An order's dates and terms never go back, so one that waits is replaced in order to move.
   void correct(const Order& order, const Listing& listing) {
-    if (!is_the_guides_to_change(order)) return drop(order);
+    if (!is_the_guides_to_change(order)) return redate(order, listing, order.until_ms());
     if (has_begun(order, now_)) return extend(order, listing);
     Order wanted = draft(channel_, listing, now_);
     if (!has_the_terms_of(wanted, order, channel_)) {
@@ -282,26 +302,30 @@ class Correction {
 
   // Its title may be listed by now, so only its dates change. No recording is cut short.
   void extend(const Order& order, const Listing& listing) {
-    const Listing& was = order.programme();
     const Ms until = std::min<Ms>(padded_end(channel_, listing), order.from_ms() + 24 * kHour);
     const bool is_too_late =
         until > order.until_ms() && order.until_ms() < now_ + kNoticeOfAnExtension;
-    if (is_too_late ||
-        (was.starts_ms() == listing.starts_ms() && was.ends_ms() == listing.ends_ms())) {
-      return covered_.push_back(was);
-    }
+    if (is_too_late) return covered_.push_back(order.programme());
+    redate(order, span_of(listing.starts_ms(), std::min(listing.ends_ms(), until)),
+           std::max(until, order.until_ms()));
+  }
+
+  void redate(const Order& order, const Listing& dates, Ms until) {
+    const Listing& was = order.programme();
+    covered_.push_back(dates);
+    if (was.starts_ms() == dates.starts_ms() && was.ends_ms() == dates.ends_ms()) return;
     Order& amended = changes_.amended.emplace_back(order);
-    amended.set_until_ms(std::max(until, order.until_ms()));
+    amended.set_until_ms(until);
     Listing& programme = *amended.mutable_programme();
-    programme.set_starts_ms(listing.starts_ms());
-    programme.set_ends_ms(std::min(listing.ends_ms(), amended.until_ms()));
+    programme.set_starts_ms(dates.starts_ms());
+    programme.set_ends_ms(dates.ends_ms());
     programme.set_revision(was.revision() + 1);
-    covered_.push_back(programme);
   }
 
   const Channel& channel_;
   Taken taken_;  // with the ids of all orders, which a moved one keeps
   const Ms now_;
+  bool is_blacked_out_ = false;
   std::set<std::string> in_use_;  // the names of orders
   Unmatched programmes_;
   Unmatched holes_;
@@ -341,6 +365,7 @@ Changes apply_guide(Channel& channel, std::span<const Listing> listings,
     return listing.starts_ms() <= ms_of(date + kFurthestAhead);
   };
   listings = {listings.begin(), std::ranges::partition_point(listings, is_within_reach)};
+  Correction correction(channel, unfinished, taken, now);
   Listing window;
   if (!listings.empty()) {
     window = span_of(listings.front().starts_ms(),
@@ -351,7 +376,6 @@ Changes apply_guide(Channel& channel, std::span<const Listing> listings,
     channel.set_guide_until_ms(std::max(channel.guide_until_ms(), window.ends_ms()));
     channel.set_ordered_until_ms(std::max(channel.ordered_until_ms(), window.ends_ms()));
   }
-  Correction correction(channel, unfinished, taken, now);
   correction.take_listings(listings, window);
   correction.fill_holes(std::max(now / kSecond * kSecond, channel.guide_from_ms()),
                         channel.ordered_until_ms());

@@ -142,6 +142,30 @@ TEST_F(Schedule, RecordsNothingInPlaceOfWhatTheOperatorHasCalledOff) {
   load(guide);
   orders.at(2).set_call_off(Order::FINAL);
   EXPECT_EQ(load(guide), 0);
+  load({listing("News", 0, 60), listing("Match", 60, 120), listing("Quiz", 120, 129)});
+  EXPECT_EQ(load({}), 0);
+  EXPECT_THAT(standing(), ElementsAre(HasSubstr("-1..62"), HasSubstr("119..131")));
+}
+
+TEST_F(Schedule, RecordsNoMoreOfWhatTheOperatorHasStoppedOnTheAir) {
+  const std::vector guide{listing("Match", 0, 90), listing("Quiz", 90, 99)};
+  load(guide);
+  wait_until(20);
+  orders.at(1).set_stopped(true);
+  orders.at(1).set_until_ms(now + 2000);
+  for (const int minute : {20, 30}) {
+    wait_until(minute);
+    EXPECT_EQ(load(guide), 0);
+    EXPECT_EQ(load({}), 0);
+  }
+  load({listing("Match", 5, 120), listing("Quiz", 120, 129)});
+  EXPECT_THAT(standing(), ElementsAre(HasSubstr("-1..20"), HasSubstr("119..131")));
+}
+
+TEST_F(Schedule, RecordsAShortHoleIfNothingIsThereToPadIt) {
+  wait_until(30);
+  load({listing("News", 0, 29), listing("Quiz", 32, 40)});
+  EXPECT_THAT(standing(), ElementsAre(HasSubstr("unlisted 30..34"), HasSubstr("Quiz")));
 }
 
 TEST_F(Schedule, GivesNewTermsToAllThatHasYetToBegin) {
