@@ -166,6 +166,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 
 ## The store
 
+- [Old data is converted once](old-data-is-converted-once.md)
 - [Saves: one record, compare-and-swap, newest first](store-saves.md)
 - [A returning store member gets its log before etcd starts](store-rejoin.md)
 - [One flipped bit: compare before serving](store-audit.md)

@@ -13,6 +13,8 @@ ingested reel7.mp4 and renamed it. The third is of f88545f, and has its library 
 - one "Twin" that was retired, and another that is on view.
 
 The fourth is of b783fc3, with its library: a film that was watched, a protected and a retired one.
+The fifth is of 704a987. It also has a trial of protection, a purge, a recording, and an order for
+2037. Its cluster file was then told to keep records for ten years.
 """
 
 import json
@@ -32,6 +34,7 @@ SAMPLE = ROOT / "tests" / "samples" / "version-1.cluster.tar.xz"
 SECOND_SAMPLE = ROOT / "tests" / "samples" / "version-2.cluster.tar.xz"
 THIRD_SAMPLE = ROOT / "tests" / "samples" / "version-3.cluster.tar.xz"
 FOURTH_SAMPLE = ROOT / "tests" / "samples" / "version-4.cluster.tar.xz"
+FIFTH_SAMPLE = ROOT / "tests" / "samples" / "version-5.cluster.tar.xz"
 KEPT = "id", "name", "duration_s", "frames", "fps", "audio_tracks", "retired"
 
 
@@ -168,6 +171,33 @@ def test_a_cluster_of_the_fourth_release_goes_on(tmp_path, positions_from):
         assert_resumes_as_before(cluster, facts, tmp_path)
 
 
+@pytest.mark.parametrize("positions_from", ["members", "backup"])
+def test_a_cluster_of_the_fifth_release_goes_on(tmp_path, positions_from):
+    def listed(titles):
+        """A recorder erases a live edition 12 hours after its end."""
+        return [title | {"servers": sorted(title["servers"])} for title in titles
+                if (title["name"], title["retired"]) != ("News", True)]
+
+    facts = unpack(FIFTH_SAMPLE, tmp_path, positions_from)
+    with Cluster(tmp_path) as cluster:
+        if positions_from == "backup":
+            restored = cluster.json("restore", tmp_path / "backup")
+            assert restored == facts["backup"] | {"orders_waiting": ["Final"]}
+        cluster.wait_until_healthy()
+        cluster.kvod("ingest", tmp_path / "library/locked.mp4")
+        for then, now in [
+                (listed(facts["titles"]), listed(cluster.json("titles")["titles"])),
+                (facts["subscriber"], cluster.json("subscriber", "show", 1)),
+                (facts["captures"][-1], cluster.json("capture", "list")["captures"][-1]),
+                ([*map(json.loads, facts["records"].splitlines())],
+                 [*map(json.loads, cluster.kvod("records").stdout.splitlines())])]:
+            assert with_fields_of(then, now) == then
+        cluster.kvod("export", "News", "--output", tmp_path / "whole.ts")
+        assert picture_checksums(tmp_path / "whole.ts") == facts["pictures"]
+        assert cluster.json("subscriber", "show", 2)["blocked"]
+        assert_resumes_as_before(cluster, facts, tmp_path)
+
+
 @pytest.mark.parametrize("sample, positions_from", [(SAMPLE, "backup"), (FOURTH_SAMPLE, "members")],
                          ids=["first", "fourth"])
 def test_what_a_release_stored_goes_on_in_four_groups(tmp_path, sample, positions_from):
@@ -296,7 +326,6 @@ def test_a_copy_of_the_library_brings_back_no_label_that_was_removed_before_the_
     sidecar = tmp_path / "library" / "reel7.toml"
     with Cluster(tmp_path) as cluster:
         cluster.wait_until_healthy()
-        cluster.kvod("titles", "copies", "match", 3)  # the first change upgrades the catalog
         sidecar.write_text(sidecar.read_text().replace('"basic"', '"basic", "kids"'))
         os.utime(sidecar, (time.time(), time.time()))
         assert "it keeps its labels" in cluster.kvod("ingest", sidecar.with_suffix(".mp4")).stdout

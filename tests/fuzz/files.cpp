@@ -20,8 +20,10 @@
 #include "service/store/backup/backup.h"
 #include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/test_old_title.h"
 #include "service/store/format/values.h"
+#include "service/store/migrations/copies.h"
+#include "service/store/migrations/first_level/test_old_title.h"
+#include "service/store/migrations/first_level/test_old_values.h"
 #include "targets.h"
 
 namespace kvod::fuzz {
@@ -179,7 +181,11 @@ bool backup_file(Dice& dice) {
 }
 
 bool stored_value(Dice& dice) {
-  const std::array samples{store::encode(store::Film::of(kTitle)), sample_viewing(),
+  const std::array samples{store::encode(store::Film::of(kTitle)),
+                           sample_viewing(),
+                           store::second_release_viewing(5),
+                           store::third_release_viewing(5),
+                           store::fourth_release_value_of(store::Film::of(kTitle)),
                            store::encode(kTitle.id),
                            store::encode(Directory::AccessEntry{{1, 2}, {3, 4}})};
   const std::string value = mutated_value(dice, dice.pick(samples));
@@ -188,10 +194,13 @@ bool stored_value(Dice& dice) {
   ensure(store::is_intact(store::with_key_mark(value)) == store::is_intact(value),
          "a mark neither damages a value nor hides its damage");
   accepted([&] {
-    const store::ViewingRecord record = store::decode_viewing(value);
+    const store::ViewingRecord record =
+        store::decode_viewing(store::migrate_value(store::keys::of(store::Viewing{}), value));
     ensure(store::decode_viewing(store::encode(record)) == record, "a viewing is kept as read");
   });
-  return accepted([&] { check(store::decode_film(value).title().timeline); });
+  return accepted([&] {
+    check(store::decode_film(store::migrate_value(store::keys::film({}), value)).title().timeline);
+  });
 }
 
 bool hls_request(Dice& dice) {

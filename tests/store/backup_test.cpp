@@ -15,9 +15,10 @@
 #include "service/store/etcd/client.h"
 #include "service/store/etcd/level_keys.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/old_titles.h"
-#include "service/store/format/test_old_title.h"
 #include "service/store/format/values.h"
+#include "service/store/migrations/copies.h"
+#include "service/store/migrations/first_level/test_old_title.h"
+#include "service/store/migrations/migrations.h"
 #include "service/store/test_viewing.h"
 
 namespace kvod::store {
@@ -39,11 +40,12 @@ std::string text_of(const fs::path& file) {
 // Every entry but the file's origin, with titles as this version writes them.
 Entries contents_of(const fs::path& file) {
   Entries entries;
-  read_archive(file,
-               [&](const std::string& key, const std::string& value) { entries[key] = value; });
+  read_archive(file, [&](const std::string& key, const std::string& value) {
+    entries[key] = migrate_value(key, value);
+  });
   for (const auto key : {keys::kStoreName, keys::kBackedUp}) entries.erase(std::string(key));
   entries.erase(level_key(Level::kFirst));
-  upgrade_titles(entries, TitleSource::kCopy, {});
+  migrate_catalog_copy(entries);
   return entries;
 }
 
@@ -194,14 +196,13 @@ TEST_F(Backup, OutlastsTheOldValuesThatItBeganWith) {
 TEST_F(Backup, AChangeFromBeforeTitlesHadVersionsOutlastsAnOlderBackup) {
   Title title = make_title(1, "A");
   title.retired = true;
-  const auto store_it = [&] {
-    const auto [key, value] = old_entry_of(title);
-    client_.commit({put(key, value)});
-  };
-  store_it();
-  back_up(store_.config(), file_);
+  const auto [key, retired] = old_entry_of(title);
+  ArchiveWriter archive(file_);
+  archive.add(key, retired);
+  archive.finish();
   title.retired = false;
-  store_it();
+  client_.commit({put(key, old_entry_of(title).second)});
+  migrate(store_.config(), Level::kFirst);
 
   Directory unused;
   const Follower::Node node{"access:0", store_.scratch("node")};
@@ -243,6 +244,7 @@ TEST_F(Backup, AnInterruptedRestoreIsFinishedOnlyByItsOwnFile) {
   });
   start.push_back(put(keys::kRestoring, digest));
   client_.commit(start);
+  migrate(store_.config(), Level::kFirst);  // as the guards do after such a release
 
   EXPECT_THAT(kvod(store_, {"backup", store_.scratch("half")}, 1), HasSubstr("being restored"));
   EXPECT_THAT(kvod(store_, {"restore", file_}, 1), HasSubstr("part of another backup"));

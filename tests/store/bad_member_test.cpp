@@ -11,7 +11,7 @@
 #include "service/store/format/values.h"
 #include "service/store/member/etcd_process.h"
 #include "service/store/member/member_folder.h"
-#include "service/store/subscribers/expiry.h"
+#include "service/store/migrations/migrations.h"
 
 namespace kvod::store {
 namespace {
@@ -148,7 +148,7 @@ TEST_F(FlippedKey, AndItsCopyAreMendedAfterAColdStartToo) {
 TEST_F(FlippedKey, OfAnEarlierReleaseIsMendedAfterAColdStartToo) {
   // Version 1 has neither the seven bytes of version and mark, nor the four of the checksum.
   client_.commit({put(key_, '\1' + value_.substr(7, value_.size() - 7 - 4))});
-  mark_old_values(client_);
+  migrate(store_.config(), Level::kFirst);
   store("later", "so that each member has committed the mark too");
   flip_and_copy();
   store_.kill(1);

@@ -8,7 +8,8 @@
 #include "service/store/catalog/enrolment.h"
 #include "service/store/catalog/follower.h"
 #include "service/store/etcd/client.h"
-#include "service/store/format/test_old_title.h"
+#include "service/store/migrations/first_level/test_old_title.h"
+#include "service/store/migrations/migrations.h"
 
 namespace kvod::store {
 namespace {
@@ -154,6 +155,7 @@ TEST_F(CatalogTest, AMergeLeavesATitleThatWasChangedBeforeItsOldEditionHadAVersi
   next.first_id = old.id;
   store_old_title(old);
   store_old_title(next);
+  migrate(store_.config(), Level::kFirst);
   next = catalog_.amend("Heat", [](Film& film) { film.own_labels.set({"a"}); }).title();
   restore_from_nodes(store_.config(), {});
   EXPECT_EQ(catalog_.find("Heat"), next);

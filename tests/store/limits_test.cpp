@@ -13,7 +13,7 @@
 #include "service/store/catalog/enrolment.h"
 #include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/test_old_title.h"
+#include "service/store/migrations/first_level/test_old_title.h"
 #include "service/store/sessions/backlog.h"
 
 namespace kvod::store {

@@ -183,7 +183,7 @@ Order Desk::order(const Wish& wish, const Recorders& recorders) {
   return orders_.add_beside([&](const std::vector<Order>& others) {
     Order order = draft_order(wish, recorders, as_they_stand(others, store_), now_);
     give_id_and_key(order);
-    catalog.prepare_to_change();
+    catalog.require_whole();
     if (catalog.find(order.name())) {
       throw Error("the catalog already has a title named '{}'", order.name());
     }

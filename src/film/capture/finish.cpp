@@ -319,7 +319,7 @@ bool list_live_edition(const Order& order, const Site& site) {
   }
   Orders orders(site.cluster.store);
   if (orders.is_purged(order.id())) return false;
-  catalog.prepare_to_change();
+  catalog.require_whole();
   // With a title in it, a store that has lost its data could no longer take a backup.
   if (!orders.has(order.id())) throw Error("the store has lost its order, and needs a restore");
   for (const store::Film& film : catalog.find_films({order.film_id()})) {

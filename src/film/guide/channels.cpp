@@ -105,7 +105,7 @@ std::map<std::string, Channels::Stored> Channels::read_channels() {
 
 // Whoever adds to a channel's orders rewrites the channel, so that is read first.
 Channels::Snapshot Channels::read_all() {
-  store::Catalog(config_).prepare_to_change();
+  store::Catalog(config_).require_whole();
   Snapshot snapshot{read_channels()};
   for (auto& [id, stored] : orders_.look_up(capture::Orders::Which::kUnfinished)) {
     if (!stored.order || !stored.order->has_programme()) continue;

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "film/ingest/test_catalog.h"
+#include "service/store/migrations/first_level/old_films.h"
 
 namespace kvod::ingest {
 namespace {
@@ -38,7 +39,7 @@ class Decisions : public testing::Test, protected TestCatalog {
     old.mutable_delivered()->clear_had_unnoted_sidecars();
     old.mutable_part_versions()->Truncate(12);
     for (auto& edition : *old.mutable_editions()) edition.clear_provenance();
-    state.films.at(key) = store::decode_film(store::versioned(old));
+    state.films.at(key) = store::decode_film(store::upgrade_film(store::versioned(old)));
   }
 
   // A retired film of 3.0.0, whose master 2 took the place of master 1.

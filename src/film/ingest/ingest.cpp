@@ -56,7 +56,7 @@ class Job {
         source_(std::move(source)),
         catalog_(cluster_.store),
         submission_(request.submission) {
-    catalog_.prepare_to_change();
+    catalog_.require_whole();
     submission_.master = identify_master();
     submission_.relates_places = request.options.places.has_value();
     // The lower half is random, as no two ingests make the same asset.
@@ -290,7 +290,7 @@ std::string zone_of_licences(const Destination& cluster) {
 
 bool has_licensed_films(const Destination& cluster) {
   store::Catalog catalog(cluster.store);
-  catalog.prepare_to_change();
+  catalog.require_whole();
   return catalog.has_film([now = store::date_now()](const store::Film& film) {
     if (!film.is_on_view()) return false;
     const store::Delivered& last = film.delivered.value;

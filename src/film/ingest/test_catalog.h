@@ -5,8 +5,8 @@
 #include "film/ingest/decide.h"
 #include "film/ingest/remake.h"
 #include "service/store/backup/catalog_merge.h"
-#include "service/store/format/old_titles.h"
-#include "service/store/format/test_old_title.h"
+#include "service/store/migrations/first_level/old_titles.h"
+#include "service/store/migrations/first_level/test_old_title.h"
 
 namespace kvod::ingest {
 

@@ -11,15 +11,13 @@ std::string anchor_of(store::Viewing viewing, const Directory& whole, const Dire
   if (const std::optional<int> crowd = crowd_of(viewing.subscriber)) {
     return keys::crowd_present(*crowd);
   }
-  const auto key_of = [&](FilmKey film) {
-    return stored.has_old_titles ? std::string(keys::kUpgraded) : keys::film(film);
-  };
   if (generated.find(viewing.title) != nullptr) {
     // The store never lists this one, but any that it should list shows whether it is whole.
     const auto& listed = stored.titles();
-    return listed.empty() ? "" : key_of(listed.begin()->second.film_key());
+    return listed.empty() ? "" : keys::film(listed.begin()->second.film_key());
   }
-  return whole.purged.contains(viewing.title) ? keys::purged(viewing.title) : key_of(viewing.title);
+  return whole.purged.contains(viewing.title) ? keys::purged(viewing.title)
+                                              : keys::film(viewing.title);
 }
 
 }  // namespace kvod::daemon

@@ -11,6 +11,7 @@
 #include "service/store/backup/backup.h"
 #include "service/store/format/keys.h"
 #include "service/store/format/values.h"
+#include "service/store/migrations/copies.h"
 
 namespace kvod::store {
 namespace {
@@ -26,7 +27,9 @@ const fs::path kSample = fs::path(KVOD_SOURCE_DIR) / "src/service/store/backup/v
 TEST(Sample, KeysAndValuesOfVersionOneStillOpen) {
   EXPECT_EQ(verify_backup(kSample), (BackupContents{.titles = 2, .positions = 1, .bookmarks = 3}));
   std::map<std::string, std::string> entries;
-  read_archive(kSample, [&](const auto& key, const auto& value) { entries[key] = value; });
+  read_archive(kSample, [&](const auto& key, const auto& value) {
+    entries[key] = migrate_value(key, value);
+  });
 
   const ViewingRecord viewing =
       decode_viewing(entries.at(keys::of(Viewing{SubscriberId{4711}, TitleId{0xABC}})));

@@ -16,6 +16,7 @@
 #include "service/store/etcd/store_name.h"
 #include "service/store/format/keys.h"
 #include "service/store/level/store_level.h"
+#include "service/store/migrations/copies.h"
 #include "service/store/sessions/pack.h"
 #include "service/store/sessions/stored_orders.h"
 #include "service/store/subscribers/forgetting.h"
@@ -42,6 +43,14 @@ bool is_of_the_catalog(const std::string& key) {
          !key.starts_with(keys::kOrders) && !key.starts_with(keys::kAttached) &&
          !key.starts_with(keys::kCaptures) && !key.starts_with(keys::kChannels) &&
          !is_of_the_origin(key);
+}
+
+// Whichever release wrote it. Returns its digest.
+std::string read_backup(const fs::path& file,
+                        const std::function<void(const std::string&, const std::string&)>& visit) {
+  return read_archive(file, [&](const std::string& key, const std::string& value) {
+    visit(key, migrate_value(key, value));
+  });
 }
 
 // Takes entries in the order of a backup, where a pack comes after the keys that hide parts of it.
@@ -107,7 +116,7 @@ class Tally {
 Tally tally_of(const fs::path& file, std::map<SubscriberId, Date> forgotten = {}) {
   read_archive(file, [](const auto&, const auto&) {});  // so that damage is reported as damage
   Tally tally(std::move(forgotten));
-  read_archive(file, [&](const auto& key, const auto& value) { tally.add(key, value); });
+  read_backup(file, [&](const auto& key, const auto& value) { tally.add(key, value); });
   return tally;
 }
 
@@ -138,7 +147,7 @@ class Instants {
 
 // A late copy of a request must not undo what a viewer has saved since.
 Json put_if_absent(const std::string& key, const std::string& value) {
-  return when({last_changed(one_key(key), 0)}, {put(key, with_key_mark(value))});
+  return when({last_changed(one_key(key), 0)}, {put(key, value)});
 }
 
 // Every write of a restore depends on a key of its own. So none comes after its end, to bring back
@@ -398,7 +407,7 @@ Restored restore_once(const StoreConfig& config, const fs::path& file,
   Entries catalog;
   Entries captures;
   Date backed_up;
-  read_archive(file, [&](const std::string& key, const std::string& value) {
+  read_backup(file, [&](const std::string& key, const std::string& value) {
     if (key == keys::kBackedUp) backed_up = decode_date(value);
     Filling* const group = destination.group_for(key);
     if (group == nullptr || key == keys::kGroups || key.starts_with(kLevelKeys)) return;
@@ -473,7 +482,8 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
   };
   const auto add = [&](const std::vector<Entry>& entries) {
     for (const Entry& entry : entries) {
-      tally.add(entry.key, entry.value);
+      // The store may be in the midst of a migration.
+      tally.add(entry.key, migrate_value(entry.key, entry.value));
       archive.add(entry.key, entry.value);
     }
   };
@@ -484,8 +494,8 @@ BackupContents back_up(const StoreConfig& config, const fs::path& file) {
     add(store.gather(reader_of(range)));
   }
   add(store.gather(reader_of(keys_under(keys::kOrders))));
-  for (const std::string_view prefix : {keys::kOldTitles, keys::kFilms, keys::kPurged, keys::kZone,
-                                        keys::kCaptures, keys::kChannels}) {
+  for (const std::string_view prefix :
+       {keys::kFilms, keys::kPurged, keys::kZone, keys::kCaptures, keys::kChannels}) {
     add(instants.read(client, keys_under(prefix)));
   }
   for (int slice = 0; slice < kSlices; ++slice) {

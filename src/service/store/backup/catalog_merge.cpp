@@ -4,7 +4,7 @@
 
 #include "base/core/error.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/old_titles.h"
+#include "service/store/migrations/copies.h"
 
 namespace kvod::store {
 namespace {
@@ -40,7 +40,7 @@ void settle_rivals(CatalogState& catalog, const CatalogState& newer) {
 }  // namespace
 
 CatalogState CatalogState::of_copy(Entries entries) {
-  upgrade_titles(entries, TitleSource::kCopy, date_now());
+  migrate_catalog_copy(entries);
   CatalogState state;
   for (const auto& [key, value] : entries) state.add(key, value);
   return state;

@@ -7,6 +7,7 @@
 
 #include "service/store/backup/stored_catalog.h"
 #include "service/store/format/keys.h"
+#include "service/store/migrations/first_level/to_first_level.h"
 
 namespace kvod::store {
 namespace {
@@ -56,16 +57,14 @@ std::vector<std::string> await_offers(Client& client, std::vector<std::string> n
 Offers read_offers(Client& client) {
   Offers offers;
   client.scan(keys::kOffers, 0, [&](const Entry& part) {
-    for (const auto& [key, value] : decode_entries(part.value)) {
-      // A node that offered old titles offers them again as films, once it is upgraded.
-      if (!key.starts_with(keys::kOldTitles)) offers.catalog.add(key, value);
-    }
+    for (const auto& [key, value] : decode_entries(part.value)) offers.catalog.add(key, value);
     offers.keys.push_back(part.key);
   });
   return offers;
 }
 
 void require_whole_catalog(Client& client) {
+  await_migrated_catalog(client);
   if (client.read(keys::kRestoring)) throw Error("the store is being restored; finish that first");
   const Offers offers = read_offers(client);
   if (offers.keys.empty()) return;

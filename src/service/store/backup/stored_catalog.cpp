@@ -1,30 +1,23 @@
 #include "service/store/backup/stored_catalog.h"
 
 #include "service/store/format/keys.h"
-#include "service/store/format/old_titles.h"
+#include "service/store/migrations/first_level/to_first_level.h"
 
 namespace kvod::store {
 namespace {
 
-bool has_old_titles(const Entries& entries) {
-  const auto first = entries.lower_bound(std::string(keys::kOldTitles));
-  return first != entries.end() && first->first.starts_with(keys::kOldTitles);
-}
-
 // The store's catalog at one instant, and the conditions that hold while a key is as it was then.
 struct Snapshot {
   explicit Snapshot(Client& client) {
+    await_migrated_catalog(client);
     std::int64_t revision = 0;
-    for (const std::string_view prefix :
-         {keys::kFilms, keys::kOldTitles, keys::kPurged, keys::kZone, keys::kIndex}) {
+    for (const std::string_view prefix : {keys::kFilms, keys::kPurged, keys::kZone, keys::kIndex}) {
       revision = client.scan(prefix, revision, [&](const Entry& entry) {
         revisions[entry.key] = entry.revision;
         (prefix == keys::kIndex ? index : entries)[entry.key] = entry.value;
       });
     }
-    Entries upgraded = entries;
-    upgrade_stored_titles(client, upgraded);
-    for (const auto& [key, value] : upgraded) catalog.add(key, value);
+    for (const auto& [key, value] : entries) catalog.add(key, value);
   }
 
   Json unchanged(const std::string& key) const {
@@ -68,7 +61,7 @@ bool write_purges(const Snapshot& stored, const CatalogState& wanted, Batches& b
   }
   for (const auto& [film_key, film] : stored.catalog.films) {
     const std::string key = keys::film(film_key);
-    if (wanted.films.contains(film_key) || !stored.entries.contains(key)) continue;
+    if (wanted.films.contains(film_key)) continue;
     batches.add(when({stored.unchanged(key)}, {erase(one_key(key))}));
     any = true;
   }
@@ -120,20 +113,7 @@ void raise_catalog_to(Client& client, const CatalogState& catalog, Batches& batc
     more = erase_stale_index(stored, wanted, batches) || write_purges(stored, wanted, batches) ||
            write_films(stored, wanted, batches);
   }
-  // The old titles go last, since they are the sign that an upgrade is unfinished.
-  std::vector last{erase(keys_under(keys::kOldTitles)), erase(keys_under(keys::kOldNames)),
-                   erase(one_key(keys::kUpgraded))};
-  if (!catalog.zone.empty()) last.push_back(put(keys::kZone, catalog.zone));
-  batches.commit(std::move(last));
-}
-
-void upgrade_stored_titles(Client& client, Entries& entries) {
-  if (!has_old_titles(entries)) return;
-  const Json mark = one_key(keys::kUpgraded);
-  const Json note = when({last_changed(mark, 0)}, {put(keys::kUpgraded, encode(date_now()))});
-  const Json unless_gone = when({last_changed(keys_under(keys::kOldTitles), 0)}, {}, {note});
-  const std::optional<Entry> noted = found(client.commit({unless_gone, get(mark)}).results.at(1));
-  upgrade_titles(entries, TitleSource::kLiveStore, noted ? decode_date(noted->value) : date_now());
+  if (!catalog.zone.empty()) batches.commit({put(keys::kZone, catalog.zone)});
 }
 
 }  // namespace kvod::store

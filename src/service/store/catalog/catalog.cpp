@@ -6,12 +6,13 @@
 #include <set>
 
 #include "base/core/unicode.h"
+#include "service/store/backup/batches.h"
 #include "service/store/backup/offers.h"
-#include "service/store/backup/stored_catalog.h"
 #include "service/store/catalog/directory_entries.h"
 #include "service/store/etcd/agreed_clock.h"
 #include "service/store/format/film_values.h"
 #include "service/store/format/keys.h"
+#include "service/store/migrations/first_level/to_first_level.h"
 
 namespace kvod::store {
 namespace {
@@ -53,7 +54,6 @@ std::optional<Film> read_film(Client& client, FilmKey key) {
 Directory read_directory(Client& client, std::string_view prefix) {
   Entries entries;
   client.scan(prefix, 0, [&](Entry entry) { entries[entry.key] = std::move(entry.value); });
-  upgrade_stored_titles(client, entries);
   Directory directory;
   for (const auto& [key, value] : entries) apply({key, value}, directory);
   return directory;
@@ -194,18 +194,6 @@ void Catalog::require_whole(const std::vector<std::string>& nodes) {
   require_whole_catalog(*client_);
 }
 
-bool Catalog::has_old_titles() {
-  const Json none = when({last_changed(keys_under(keys::kOldTitles), 0)}, {});
-  return !held(client_->commit({none}).results.at(0));
-}
-
-void Catalog::prepare_to_change() {
-  require_whole();
-  if (!has_old_titles()) return;
-  Batches batches(*client_);
-  raise_catalog_to(*client_, {}, batches);
-}
-
 std::string Catalog::settle_zone(const std::string& own) {
   const std::string key(keys::kZone);
   while (true) {
@@ -265,7 +253,7 @@ Film Catalog::introduce(TitleId asset, FilmKey film, const Change& change,
   const Json twins = keys_under(keys::made_from(raw(asset) >> 32));
   std::vector<Asset> assets{{.id = asset}};  // the change will show its renditions
   while (true) {
-    prepare_to_change();
+    require_whole();
     // Read before the film, since a late copy of our own request may yet list the asset.
     const bool was_awaited = std::ranges::all_of(assets, [this](const Asset& each) {
       return client_->read(keys::arriving(each.id)) && !client_->read(keys::purged(each.id));
@@ -309,11 +297,7 @@ void Catalog::abandon_rivals_of(const std::string& film_id) {
 // The very spelling comes first, since an old catalog may have a title under each of two.
 std::optional<Title> Catalog::find(std::string_view name) {
   std::optional<Title> title;
-  if (has_old_titles()) {
-    const Directory directory = read();
-    if (const Title* listed = directory.find(name)) title = *listed;
-    return title;
-  }
+  await_migrated_catalog(*client_);
   for (const Film& film : find_films({canonical(name)})) {
     if (is_on_view_as(film, name) && (!title || film.name.value == name)) title = film.title();
   }
@@ -365,7 +349,11 @@ bool Catalog::has_film(const std::function<bool(const Film&)>& condition) {
 
 std::map<ServerId, DiskRecord> Catalog::read_disks() { return read_disk_records(*client_); }
 
-Directory Catalog::read() { return read_directory(*client_, keys::kDirectory); }
+Directory Catalog::read() {
+  await_migrated_catalog(*client_);
+  return read_directory(*client_, keys::kDirectory);
+}
+
 Directory Catalog::read_servers() { return read_directory(*client_, keys::kServers); }
 
 std::optional<std::string> Catalog::poster(TitleId id) {
@@ -400,7 +388,7 @@ Film Catalog::amend(std::string_view name, const Change& change, std::string_vie
 }
 
 Film Catalog::amend(FilmKey film, const Change& change, std::string_view poster) {
-  prepare_to_change();
+  require_whole();
   while (true) {
     Transaction transaction = begin(film);
     if (transaction.film.editions.empty()) throw Error("the title has been purged");
@@ -433,7 +421,7 @@ Title Catalog::unretire(const Title& edition, const std::function<bool(FilmKey)>
 }
 
 void Catalog::purge(const Title& edition) {
-  prepare_to_change();
+  require_whole();
   while (true) {
     Transaction transaction = begin(edition.film_key());
     Film& film = transaction.film;

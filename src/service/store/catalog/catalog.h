@@ -54,10 +54,8 @@ class Catalog {
   void publish(std::span<const Title> titles, std::string_view required_key = {});
 
   // Throws Error while the store has lost its catalog, or is half restored. It first gives these
-  // nodes time to say what they remember.
+  // nodes time to say what they remember. Every change begins so.
   void require_whole(const std::vector<std::string>& nodes = {});
-  // The same, and then turns the titles of earlier releases into films. Every change begins so.
-  void prepare_to_change();
 
   // The zone of licences that give none. If the catalog has none yet, it takes `own`, unless that
   // is empty.
@@ -79,7 +77,7 @@ class Catalog {
   std::optional<Film> find_film(FilmKey key);
   std::vector<Film> read_films(const std::set<FilmKey>& wanted);  // those of them that there are
   // The films that have or had one of these names or ids, or may have been made from this master.
-  // It follows prepare_to_change().
+  // It follows require_whole().
   std::vector<Film> find_films(const std::vector<std::string>& names,
                                std::optional<MasterHash> master = {});
   bool has_film(const std::function<bool(const Film&)>& condition);  // likewise; it reads them all
@@ -110,7 +108,6 @@ class Catalog {
  private:
   struct Transaction;
 
-  bool has_old_titles();
   Transaction begin(FilmKey key);
   bool commit(Transaction& transaction, std::string_view poster);
 

@@ -43,7 +43,6 @@ std::vector<TitleId> put_into(Directory& directory, std::string_view key, std::s
       }
     }
   }
-  if (key.starts_with(keys::kOldTitles)) throw Error("a title of an earlier release is damaged");
   if (key.starts_with(keys::kPurged)) {
     const TitleId title = decode_name(value);
     directory.purged.insert(title);
@@ -65,7 +64,6 @@ std::vector<TitleId> put_into(Directory& directory, std::string_view key, std::s
 }  // namespace
 
 std::vector<TitleId> apply(const Entry& entry, Directory& directory) {
-  if (entry.key == keys::kUpgraded) directory.has_old_titles = !entry.value.empty();
   try {
     if (!entry.value.empty()) return put_into(directory, entry.key, entry.value);
     erase_from(directory, entry.key);

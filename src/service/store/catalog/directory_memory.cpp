@@ -4,7 +4,7 @@
 
 #include "service/store/etcd/level_keys.h"
 #include "service/store/format/keys.h"
-#include "service/store/format/old_titles.h"
+#include "service/store/migrations/copies.h"
 
 namespace kvod::store {
 namespace {
@@ -25,7 +25,7 @@ void note_purge(const std::string& key, std::set<TitleId>& purged) {
 }  // namespace
 
 DirectoryMemory::DirectoryMemory(Entries remembered) : known_(std::move(remembered)) {
-  upgrade_titles(known_, TitleSource::kCopy, date_now());
+  migrate_catalog_copy(known_);
   for (const auto& [key, value] : known_) note_purge(key, purged_);
 }
 

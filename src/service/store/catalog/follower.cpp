@@ -10,12 +10,12 @@
 #include "base/core/random.h"
 #include "base/os/entropy.h"
 #include "service/store/backup/offers.h"
-#include "service/store/backup/stored_catalog.h"
 #include "service/store/catalog/directory_entries.h"
 #include "service/store/catalog/directory_file.h"
 #include "service/store/catalog/directory_memory.h"
 #include "service/store/etcd/level_keys.h"
 #include "service/store/format/keys.h"
+#include "service/store/migrations/first_level/to_first_level.h"
 
 namespace kvod::store {
 
@@ -97,24 +97,18 @@ class Follower::Reader {
   }
 
   std::int64_t read_all(Client& client) {
+    await_migrated_catalog(client);
     Entries stored;
     const std::int64_t revision = client.scan(keys::kDirectory, 0, [&](Entry entry) {
       stored.emplace(std::move(entry.key), std::move(entry.value));
     });
-    upgrade_stored_titles(client, stored);
     std::vector<Entry> changes = memory_.compare(stored);
     if (!has_told_ || !changes.empty()) pass_on(std::move(changes));
     unlisted_titles_ = memory_.lead();
     return revision;
   }
 
-  // An old title says nothing without the other editions of its film.
   void hear(std::vector<Entry> changes) {
-    for (const Entry& change : changes) {
-      if (change.key.starts_with(keys::kOldTitles) && !change.value.empty()) {
-        throw Error("an earlier release has changed a title, so the catalog is read again");
-      }
-    }
     // A watch is one member's word, and a flipped bit must not stop the node.
     std::erase_if(changes, [](const Entry& change) {
       return change.key.starts_with(kLevelKeys) && shows_damage(change.value);

@@ -96,15 +96,8 @@ void write_decisions(const Film& film, stored::Film& out) {
   }
 }
 
-// This follows the rest of the film, from which it fills in what 4.0.0 did not store.
 void read_decisions(const stored::Film& in, Film& film) {
-  if (!in.has_answered()) {
-    film.answered.value = {std::nullopt, film.protection.version > 0};
-    Delivered& delivered = film.delivered.value;
-    delivered.had_unnoted_sidecars =
-        delivered.recorded_since > 0 && delivered.record != Delivered::Record::kOnlyChecksum;
-    return;
-  }
+  if (!in.has_answered()) refuse_unmigrated();
   film.answered.value = {std::nullopt, in.answered().had_unnoted_option()};
   if (in.answered().has_demand()) {
     film.answered.value.demand = static_cast<Demand>(in.answered().demand());
@@ -220,7 +213,7 @@ Uuid sixteen_bytes(const std::string& bytes) {
   return all;
 }
 
-Protection read_protection(const stored::Protection& in, const Delivered& delivered) {
+Protection read_protection(const stored::Protection& in) {
   if (in.keys().empty() || in.scheme() > 1 || in.licensor() > 1) {
     throw Error("a film's protection has no key, or is of an unknown kind");
   }
@@ -236,12 +229,8 @@ Protection read_protection(const stored::Protection& in, const Delivered& delive
     }
     protection.keys.push_back(std::move(key));
   }
-  // 4.0.0 began a trial by itself for a package that asked for encryption.
-  const bool may_have_had_a_package =
-      delivered.sidecar != 0 || delivered.record != Delivered::Record::kWhole;
-  if (protection.licensor == Protection::Licensor::kGatewayToo && !in.trial_was_asked_for() &&
-      may_have_had_a_package) {
-    protection.end_trial();
+  if (protection.licensor == Protection::Licensor::kGatewayToo && !in.trial_was_asked_for()) {
+    refuse_unmigrated();
   }
   return protection;
 }
@@ -259,7 +248,7 @@ Protection decode_protection(std::string_view bytes) {
   if (!in.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     throw Error("a film's protection is malformed");
   }
-  return read_protection(in, {});
+  return read_protection(in);
 }
 
 Edition read_edition(const stored::Edition& in) {
@@ -352,9 +341,7 @@ Film decode_film(std::string_view value) {
   film.sidecar_labels.value.assign(in.sidecar_labels().begin(), in.sidecar_labels().end());
   film.own_labels.value.assign(in.own_labels().begin(), in.own_labels().end());
   film.lapsed_labels.value.assign(in.lapsed_labels().begin(), in.lapsed_labels().end());
-  if (in.has_protection()) {
-    film.protection.value = read_protection(in.protection(), film.delivered.value);
-  }
+  if (in.has_protection()) film.protection.value = read_protection(in.protection());
   read_description(in.description(), film);
   if (in.has_airing()) film.airing.value = read_airing(in.airing());
   for (const auto& edition : in.editions()) {

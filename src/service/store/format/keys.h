@@ -15,15 +15,12 @@ namespace kvod::store::keys {
 
 inline constexpr std::string_view kDirectory = "directory/";  // all that daemons follow
 inline constexpr std::string_view kFilms = "directory/film/";
-inline constexpr std::string_view kOldTitles = "directory/title/";  // see old_titles.h
-// When the old titles were first read as films. It goes with them.
-inline constexpr std::string_view kUpgraded = "directory/upgraded";
-inline constexpr std::string_view kZone = "directory/zone";       // of licences that give none
-inline constexpr std::string_view kPurged = "directory/purged/";  // titles that were erased
+inline constexpr std::string_view kOldTitles = "directory/title/";  // films before their migration
+inline constexpr std::string_view kZone = "directory/zone";         // of licences that give none
+inline constexpr std::string_view kPurged = "directory/purged/";    // titles that were erased
 inline constexpr std::string_view kServers = "directory/server/";
 inline constexpr std::string_view kAccessNodes = "directory/access/";
 inline constexpr std::string_view kIndex = "index/";        // by which commands find a film
-inline constexpr std::string_view kOldNames = "name/";      // the index of the old titles
 inline constexpr std::string_view kArriving = "arriving/";  // titles whose copies are being placed
 inline constexpr std::string_view kCaptures = "capture/";   // orders to record a feed
 inline constexpr std::string_view kChannels = "channel/";   // feeds that are recorded by a guide
@@ -64,7 +61,6 @@ inline constexpr std::string_view kRebuilt = "rebuilt/";
 inline constexpr std::string_view kRestored = "restored";
 inline constexpr std::string_view kBackedUp = "backed-up";     // when that backup was made
 inline constexpr std::string_view kPopularity = "popularity";  // what belongs on flash
-inline constexpr std::string_view kMarked = "marked";  // old values have been given key marks
 inline constexpr std::string_view kBarrier = "barrier";
 inline constexpr std::string_view kAudit = "audit";
 inline constexpr std::string_view kRestoring = "restoring";

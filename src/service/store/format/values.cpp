@@ -88,6 +88,12 @@ bool shows_damage(std::string_view value) {
   return value.starts_with(kFormatVersion) && (!is_intact(value) || is_misfiled(value));
 }
 
+void refuse_unmigrated() {
+  throw Error(
+      "the store has yet to convert an earlier release's data: see `kvod upgrade status`, and its "
+      "members' logs");
+}
+
 void parse_into(google::protobuf::MessageLite& message, std::string_view value) {
   if (!value.empty() && value.front() != kFormatVersion && value.front() != kWithoutChecksum) {
     throw Error("a stored value has format version {}, and this program reads up to version {}",

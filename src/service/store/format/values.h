@@ -45,16 +45,19 @@ bool is_intact(std::string_view value);
 
 // In the store a value bears a mark of its key, by which a flipped key shows. Everywhere else the
 // mark is blank. This turns either form into the other, and leaves a damaged value damaged. It does
-// not change a value of 3.0.0 or earlier, which has no mark.
+// not change a value that has no mark.
 std::string toggle_key_mark(std::string_view key, std::string_view value);
-// Gives a value of 3.0.0 or earlier a blank mark. Any other, or a damaged one, stays as it is.
+// Gives a value that has no mark a blank one. Any other, or a damaged one, stays as it is.
 std::string with_key_mark(std::string_view value);
 // Whether a value that was read from the store had been written under another key.
 bool is_misfiled(std::string_view value);
 // Whether any key's value, also a plain note's, shows by itself that it or its key is damaged.
 bool shows_damage(std::string_view value);
 
-// These throw Error for a value of another version, or a damaged one.
+// For a decoder that meets a form which only migrations read. So nobody misreads or overwrites it.
+[[noreturn]] void refuse_unmigrated();
+
+// These throw Error for a value of another version, a damaged one, or one that is not migrated yet.
 void parse_into(google::protobuf::MessageLite& message, std::string_view value);
 Entries decode_entries(std::string_view value);
 ViewingRecord decode_viewing(std::string_view value);

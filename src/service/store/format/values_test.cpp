@@ -3,8 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "base/core/error.h"
-#include "service/store/format/film.pb.h"
-#include "service/store/format/film_values.h"
 
 namespace kvod::store {
 namespace {
@@ -64,25 +62,6 @@ TEST(KeyMark, HidesNoDamageAndCanAlwaysBePutBack) {
       EXPECT_EQ(toggle_key_mark("key", read), damaged) << bit;
     }
   }
-}
-
-TEST(Values, ATrialThatAPackageMayHaveBegunIsOver) {
-  using Licensor = Protection::Licensor;
-  Film film = Film::of({.id = TitleId{7}, .name = "film", .timeline = {.extent = {.end = 25}}});
-  film.protection.value = Protection{.licensor = Licensor::kGatewayToo, .keys = {ContentKey{}}};
-  const auto licensor_of = [](const std::string& value) {
-    return decode_film(value).protection.value.value().licensor;
-  };
-  const auto as_release_4_stored_it = [&] {
-    stored::Film old;
-    parse_into(old, encode(film));
-    old.mutable_protection()->clear_trial_was_asked_for();
-    return versioned(old);
-  };
-  EXPECT_EQ(licensor_of(as_release_4_stored_it()), Licensor::kGatewayToo);
-  film.delivered.value.sidecar = 1;
-  EXPECT_EQ(licensor_of(as_release_4_stored_it()), Licensor::kVendors);
-  EXPECT_EQ(licensor_of(encode(film)), Licensor::kGatewayToo);
 }
 
 }  // namespace

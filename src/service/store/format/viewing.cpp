@@ -1,4 +1,4 @@
-// A viewing as it is stored, and as earlier releases stored it.
+// A viewing as it is stored.
 #include <algorithm>
 
 #include "base/core/known_level.h"
@@ -19,9 +19,6 @@ std::int64_t ms_since(Date origin, Date date) {
 Date date_after(Date origin, std::int64_t ms) {
   return Date(Date::duration(static_cast<std::uint64_t>(ms) + origin.time_since_epoch().count()));
 }
-
-// Releases up to 3.0.0 let a box back in for this long after its last save.
-constexpr std::int64_t kLeftOpenMs = std::chrono::hours(6) / std::chrono::milliseconds(1);
 
 StoredGrant grant_of(const ViewingRecord& record, std::uint8_t screen) {
   const auto found = record.grants.find(screen);
@@ -67,50 +64,6 @@ SavedPlace read_place(const Stored::Place& in, const ViewingRecord& record) {
       .origin = static_cast<Origin>(std::min<std::uint32_t>(in.origin(), raw(Origin::kRemoved)))};
 }
 
-// Release 3.0.0 ranked its sessions by this date, so the household's place stays the one it was.
-Date ranking_date(const Stored::EarlierSession& in) {
-  if (!in.has_displaced_at()) return date_after({}, in.date());
-  const Date before_displacement = date_after(date_after({}, in.displaced_at()), -1);
-  return std::min(date_after({}, in.date()),
-                  std::max(before_displacement, date_after({}, in.pressed())));
-}
-
-void read_session_of_3_0(const Stored::EarlierSession& in, ViewingRecord& record) {
-  const auto screen = static_cast<std::uint8_t>(in.screen());
-  const Date began = date_after({}, in.began());
-  const Date heard = date_after({}, in.heard());
-  if (began >= grant_of(record, screen).session_began) {
-    record.grants[screen] = {in.session(), began, date_after(heard, kLeftOpenMs), began,
-                             in.closed() ? SessionEnd::kQuit : SessionEnd::kNotYet};
-  }
-  if (!in.has_frame()) return;
-  record.places.merge({.place = {.frame = in.frame(), .finished = in.frame() == 0},
-                       .screen = screen,
-                       .parting = in.closed() ? Parting::kClosed : Parting::kNone,
-                       .session = in.session(),
-                       .began = began,
-                       .sequence = in.sequence(),
-                       .reached = ranking_date(in),
-                       .saved = heard});
-}
-
-// Releases 1.0.0 and 2.0.0 kept one place, of no session.
-void read_place_of_2_0(const Stored& in, ViewingRecord& record) {
-  const auto screen = static_cast<std::uint8_t>(in.screen());
-  const Date saved{std::chrono::seconds(in.saved_at())};
-  if (in.left_open()) {
-    record.grants.try_emplace(
-        screen, StoredGrant{.ends = date_after(saved, kLeftOpenMs), .session_began = saved});
-  }
-  if (!in.has_frame() || !record.places.empty()) return;
-  record.places.merge({.place = {.frame = in.frame(), .finished = in.frame() == 0},
-                       .screen = screen,
-                       .parting = Parting::kClosed,
-                       .began = saved,
-                       .reached = saved,
-                       .saved = saved});
-}
-
 }  // namespace
 
 std::string encode(const ViewingRecord& record) {
@@ -145,6 +98,7 @@ std::string encode(const ViewingRecord& record) {
 ViewingRecord decode_viewing(std::string_view value) {
   Stored in;
   parse_into(in, value);
+  if (in.has_frame() || in.left_open() || !in.earlier_sessions().empty()) refuse_unmigrated();
   // Whoever reads a level's field has learnt of the raise, and so does not write the value without.
   if (in.trial_mark() && supported_levels().contains(Level::kTrial)) {
     learn_level({Level::kTrial, std::string(program_release())});
@@ -162,8 +116,6 @@ ViewingRecord decode_viewing(std::string_view value) {
     record.edits[edit.bookmark()] = {date_after({}, edit.date()), edit.session(),
                                      date_after({}, edit.began()), edit.sequence()};
   }
-  for (const auto& session : in.earlier_sessions()) read_session_of_3_0(session, record);
-  read_place_of_2_0(in, record);
   return record;
 }
 

@@ -96,6 +96,8 @@ StoreLevels read_store_levels(const StoreConfig& config) {
 
 // Nodes act on group 0's key, so every other group is fenced before it has one.
 void admit_level(const StoreConfig& config, const LevelMark& mark) {
+  // Any level tells the guards that older data has been converted.
+  in_group(config.of_group(0), [&](Client& first) { give_first_level(config, first, {}); });
   const std::vector<StoreConfig> groups = every_group_of(config);
   for (const StoreConfig& group : std::views::reverse(groups)) {
     in_group(group, [&](Client& client) {

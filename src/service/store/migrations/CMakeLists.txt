@@ -1,1 +1,2 @@
-kvod_library(store_migrations USES kvod_store_etcd kvod_store_format kvod_store_sessions)
+kvod_library(store_migrations FOLDERS first_level
+             USES kvod_store_etcd kvod_store_format kvod_store_sessions)

@@ -179,11 +179,10 @@ std::size_t Mover::copy_trail(const Transfer& transfer) {
 // The heir's deed decides the move. With it the heir takes on the upkeep that the source still
 // owed, and gives up its dates for packed records, which the new packs may not keep to.
 void Mover::hand_over(const Transfer& transfer) {
-  const std::array notes{std::string(keys::kTombstoneCame), std::string(keys::kMarked)};
+  const std::array notes{std::string(keys::kTombstoneCame)};
   const std::vector<Entry> found = turns_.at(transfer.from).read(notes);
   kv::Operations upkeep;
   if (const Entry& came = found[0]; !came.value.empty()) kv::add_write(upkeep, came);
-  if (const Entry& marked = found[1]; marked.value.empty()) kv::add_write(upkeep, marked);
   kv::add_write(upkeep, {std::string(keys::kPacksIssued)});
   kv::Erase& dates = *upkeep.Add()->mutable_erase();
   dates.set_key(std::string(keys::kPackedUntil));

@@ -84,23 +84,6 @@ std::chrono::milliseconds time_for_a_round(Retention keep) {
   return Date{} - days_before({}, days);
 }
 
-void mark_values_under(Client& client, std::string_view prefix, Trickle& changes) {
-  Json page = keys_under(prefix);
-  page["limit"] = kChangesAtOnce;
-  while (true) {
-    const std::vector<Entry> some =
-        entries_in(client.look_up({get(page)}).at(0).at("response_range"));
-    for (const Entry& entry : some) {
-      const std::string marked = with_key_mark(entry.value);
-      if (marked == entry.value || !serves(client, entry.key)) continue;
-      changes.add(when({has_value(entry.key, entry.value)}, {put(entry.key, marked)}), 1,
-                  marked.size());
-    }
-    if (some.size() < kChangesAtOnce) return;
-    page["key"] = base64(some.back().key + '\0');
-  }
-}
-
 }  // namespace
 
 void expire_records(Client& client, Date began_before) {
@@ -162,21 +145,6 @@ void expire_seats(Client& client, Date now) {
   changes.flush();
 }
 
-void mark_old_values(Client& client) {
-  if (client.read(keys::kMarked)) return;
-  Trickle changes(client);
-  for (int slice = 0; slice < keys::kSlices; ++slice) {
-    mark_values_under(client, keys::slice(slice), changes);
-    mark_values_under(client, keys::attached_in(slice), changes);
-  }
-  for (const std::string_view prefix :
-       {keys::kOldTitles, keys::kPurged, keys::kOrders, keys::kRecords}) {
-    mark_values_under(client, prefix, changes);
-  }
-  changes.flush();
-  client.commit({put(keys::kMarked, "yes")});
-}
-
 Date agree_on_date(Client& client, std::size_t members, std::size_t self, Date own) {
   client.commit({put(fmt::format("{}{}", keys::kClocks, self), encode(own))});
   std::vector<Date> dates(members);
@@ -204,7 +172,6 @@ void run_expiry(const StoreConfig& config, std::size_t self, const std::stop_tok
       expire_log(client, slice, days_before(now, config.keep.records_days));
       tidy_viewings(client, slice, config.keep, now);
       pack_records(client, config.keep, now);
-      if (self == 0) mark_old_values(client);
       if (slice % kSlicesBetweenSeats != 0) continue;
       expire_seats(client, now);
       Router store(config, 10s, stop);

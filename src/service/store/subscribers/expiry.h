@@ -18,8 +18,6 @@ void pack_records(Client& client, Retention keep, Date now);
 // Bookmarks stay when a position expires. One of unknown age counts from `now`.
 void tidy_viewings(Client& client, int slice, Retention keep, Date now);
 void expire_seats(Client& client, Date now);
-// Once in a store's life: gives the lasting values of 3.0.0 and earlier the marks of their keys.
-void mark_old_values(Client& client);
 
 // Notes this member's date, and returns one that most members have reached. So one clock that has
 // jumped years ahead erases nothing.

@@ -1,4 +1,4 @@
-#include "service/store/format/old_titles.h"
+#include "service/store/migrations/first_level/old_titles.h"
 
 #include <algorithm>
 #include <iterator>

@@ -1,8 +1,8 @@
-#include "service/store/format/old_titles.h"
+#include "service/store/migrations/first_level/old_titles.h"
 
 #include <gmock/gmock.h>
 
-#include "service/store/format/test_old_title.h"
+#include "service/store/migrations/first_level/test_old_title.h"
 
 namespace kvod::store {
 namespace {
