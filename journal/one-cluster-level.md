@@ -80,6 +80,16 @@ more copy of each film.
 That last rule found a bug at its first run: no fourth copy came. The replicator keeps a partial copy
 of the directory, which lacked the level, and it weighs a title again only when servers change.
 
+## Run
+
+`tests/test_roll_and_finish.py` rolls twelve real nodes forward, back and forward, and finishes while
+a member and a server are killed. A roll took about 40 s on four cores, a third of it in waiting for the
+two gateways. Two boxes had no gap, FFmpeg by HLS no error, and the recording no lost picture. That is
+a light load: no upgrade has been run under a crowd.
+
+The test reads every link's frames and the stored values against the `.proto` files. So it found that an
+order to record grew by six bytes at each change: it kept its key's mark as an unknown field.
+
 ## Left as it is
 
 - A command of the new release that is paused between encoding a value and writing it can leave one

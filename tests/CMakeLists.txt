@@ -10,7 +10,7 @@ set(untimed architecture audit_checks audit_households captions check damaged_ma
 set(wide hosts storm)
 
 # These have a live feed, which does not wait for a recorder that is short of cores.
-set(live capture capture_faults capture_orders channels dash_live rolling sites)
+set(live capture capture_faults capture_orders channels dash_live roll_and_finish rolling sites)
 
 # A file is split into shares that run side by side, and the longest shares start first.
 set(share_s 120)

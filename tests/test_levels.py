@@ -112,6 +112,21 @@ def test_finish_waits_for_every_node_and_then_shuts_the_old_release_out(tmp_path
         assert stored_place(cluster, 1) == place
         assert not cluster.json("subscriber", "show", 1)["blocked"]
 
+        # The way back, as docs/upgrading.md has it.
+        cluster.switch_off(*cluster.running)
+        for member in MEMBERS:
+            shutil.rmtree(folder_of(cluster, member))
+        for catalog in cluster.folder.glob("*/catalog"):
+            catalog.unlink()
+        cluster.program = cluster.usual = OLD
+        cluster.installed.clear()
+        cluster.switch_on(*cluster.nodes)
+        cluster.await_members()
+        cluster.kvod("restore", done["backup"])
+        cluster.wait_until_healthy()
+        cluster.await_level(1)
+        assert stored_place(cluster, 1) == place
+
 
 def test_a_program_that_sleeps_through_the_raise_stops_when_it_wakes(tmp_path):
     with Releases(tmp_path / "state", *EVERY_ROLE, program=NEW) as cluster:

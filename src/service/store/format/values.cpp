@@ -100,8 +100,10 @@ void parse_into(google::protobuf::MessageLite& message, std::string_view value) 
                 int{value.front()}, int{kFormatVersion});
   }
   if (!is_intact(value)) throw Error("a stored value is damaged");
+  const std::size_t head = has_key_mark(value) ? kBeforeKeyMark.size() + kBlankKeyMark.size() : 1;
   if (value.front() == kFormatVersion) value.remove_suffix(sizeof(Checksum));
-  if (!message.ParseFromArray(value.data() + 1, static_cast<int>(value.size() - 1))) {
+  value.remove_prefix(head);
+  if (!message.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
     throw Error("a stored value is damaged");
   }
 }

@@ -12,6 +12,14 @@ std::string with_flip(std::string bytes, std::size_t bit) {
   return bytes;
 }
 
+// Orders to record are kept as messages, and these keep the fields that they do not know.
+TEST(Values, AMessageThatIsReadAndWrittenAgainDoesNotGrow) {
+  stored::Film film;
+  const std::string value = versioned(film);
+  parse_into(film, value);
+  EXPECT_EQ(versioned(film), value);
+}
+
 TEST(Values, EveryFlippedBitIsNoticed) {
   using namespace std::chrono_literals;
   const Date date(1'800'000'000s);
