@@ -33,6 +33,8 @@ A programme with a wrong year would have ordered 8,760 hours. We saw that while 
 An independent tester found that a programme which the operator had stopped, as for a blackout, was recorded again by the next loading. Its order was finished, and so out of sight. We had seen that case and thought it rare, but guides are loaded all day.
 The cure needs no new record: every moment of a channel's guides has had an order, so a moment that nothing records now was taken away on purpose.
 
+It also found that after a restore, a loading put the backup's terms in place of newer ones, and so published protected programmes in the clear. Each order now carries its terms, and the newest win. And a killed `channel add` left doubles, so a replacement now has a higher revision than the order that it replaces.
+
 ## Where a viewer begins and finishes
 
 | Option | Verdict |

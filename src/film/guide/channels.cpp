@@ -36,6 +36,12 @@ void refuse_a_shared_port(const Channel& channel, const Channel& other) {
 }  // namespace
 
 struct Channels::Snapshot {
+  Channel latest(const std::string& name) {
+    Channel channel = channels.at(name).channel;
+    learn_from_orders(channel, unfinished[name]);
+    return channel;
+  }
+
   // A channel stays with its recorders unless others have fewer.
   Channel dealt(Channel channel, const Headend& headend) const {
     std::map<std::uint32_t, double> busy;
@@ -185,9 +191,14 @@ Channel Channels::put(const std::string& name, const Channel::Terms& terms,
     for (const auto& [other_name, other] : all.channels) {
       if (other_name != wanted.name()) refuse_a_shared_port(wanted, other.channel);
     }
-    Channel after = stored.channel;
+    Channel after = all.latest(wanted.name());
     after.set_name(wanted.name());
-    *after.mutable_terms() = wanted.terms();
+    const std::int64_t last_given = after.terms().given_ms();
+    wanted.mutable_terms()->set_given_ms(last_given);
+    if (wanted.terms().SerializeAsString() != after.terms().SerializeAsString()) {
+      *after.mutable_terms() = wanted.terms();
+      after.mutable_terms()->set_given_ms(std::max(last_given + 1, capture::ms_of(now_())));
+    }
     after = all.dealt(after, headend);
     Changes changes = apply_guide(after, {}, all.unfinished[after.name()], {}, now_());
     if (write(stored, after, std::move(changes), all.revisions)) return after;
@@ -234,7 +245,7 @@ Loaded Channels::load(std::string_view xmltv, const Headend& headend) {
     }
     for (; all.channels.contains(channel.name()); all = read_all()) {
       Stored& stored = all.channels.at(channel.name());
-      Channel after = all.dealt(stored.channel, headend);
+      Channel after = all.dealt(all.latest(channel.name()), headend);
       const Taken taken = find_taken(after, listed->second);
       const Changes changes =
           apply_guide(after, listed->second, all.unfinished[channel.name()], taken, now_());
@@ -250,10 +261,15 @@ Loaded Channels::load(std::string_view xmltv, const Headend& headend) {
   return loaded;
 }
 
-// Whoever comes first at a channel has done the same.
+// Whoever comes first at a channel has done the same. The orders are read only if some are due.
 void Channels::order_past_the_guides() {
-  for (auto& [name, stored] : read_channels()) {
-    Channel after = stored.channel;
+  const auto is_due = [this](auto each) {
+    return !order_past_the_guide(each.second.channel, now_()).empty();
+  };
+  if (std::ranges::none_of(read_channels(), is_due)) return;
+  Snapshot all = read_all();
+  for (auto& [name, stored] : all.channels) {
+    Channel after = all.latest(name);
     Changes changes = order_past_the_guide(after, now_());
     write(stored, after, std::move(changes), {});
   }

@@ -83,6 +83,7 @@ Order draft(const Channel& channel, const Listing& listing, Ms now) {
   order.set_film_id_was_given(true);
   order.set_from_ms(std::max(padded_start(channel, listing), now));
   order.set_until_ms(padded_end(channel, listing));
+  order.set_channel_terms(channel.terms().SerializeAsString());
   order.set_keep_days(channel.terms().keep_days());
   order.set_stream_kbps(channel.stream_kbps());
   *order.mutable_labels() = channel.terms().labels();
@@ -133,8 +134,19 @@ class Correction {
  public:
   Correction(const Channel& channel, std::span<const Order> unfinished, Taken taken, Ms now)
       : channel_(channel), taken_(std::move(taken)), now_(now) {
+    std::map<std::string_view, std::uint32_t> revisions;  // the latest under each id
     for (const Order& order : unfinished) {
       if (order.programme().withdrawn()) continue;
+      std::uint32_t& latest = revisions[order.film_id()];
+      latest = std::max(latest, order.programme().revision());
+    }
+    for (const Order& order : unfinished) {
+      if (order.programme().withdrawn()) continue;
+      // A correction that broke off has left it beside its replacement.
+      if (order.programme().revision() < revisions.at(order.film_id()) && !has_begun(order, now)) {
+        changes_.amended.push_back(withdrawn(order));
+        continue;
+      }
       (is_a_hole(order.programme()) ? holes_ : programmes_).insert(&order);
       taken_.film_ids.insert(order.film_id());
       in_use_.insert(order.name());
@@ -288,6 +300,7 @@ class Correction {
     if (!has_the_terms_of(wanted, order, channel_)) {
       drop(order);
       wanted.set_film_id(order.film_id());
+      wanted.mutable_programme()->set_revision(order.programme().revision() + 1);
       if (listing.ends_ms() > now_) add_under_its_id(std::move(wanted));
       return;
     }
@@ -356,6 +369,18 @@ std::string film_id_of(const Channel& channel, const Listing& listing) {
   const std::string start = absl::FormatTime(
       "%Y%m%dT%H%M%SZ", absl::FromUnixMillis(listing.starts_ms()), absl::UTCTimeZone());
   return fmt::format("{}@{}{}", channel.name(), start, is_a_hole(listing) ? "-unlisted" : "");
+}
+
+void learn_from_orders(Channel& channel, std::span<const Order> unfinished) {
+  for (const Order& order : unfinished) {
+    if (order.programme().withdrawn()) continue;
+    if (Channel::Terms terms; terms.ParseFromString(order.channel_terms()) &&
+                              terms.given_ms() > channel.terms().given_ms()) {
+      *channel.mutable_terms() = std::move(terms);
+    }
+    if (channel.ordered_until_ms() == 0) continue;  // it has been added anew, and has no guide yet
+    channel.set_ordered_until_ms(std::max(channel.ordered_until_ms(), order.programme().ends_ms()));
+  }
 }
 
 Changes apply_guide(Channel& channel, std::span<const Listing> listings,

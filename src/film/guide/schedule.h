@@ -31,6 +31,10 @@ struct Taken {
 std::string name_of(const Channel& channel, const Listing& listing);
 std::string film_id_of(const Channel& channel, const Listing& listing);
 
+// Recorders remember orders through a restore, so those may be newer than the channel's record. A
+// protection that was given since must not be lost.
+void learn_from_orders(Channel& channel, std::span<const Order> unfinished);
+
 // `listings` replace whatever the channel had from the first one's start to the last one's end. The
 // rest of its `unfinished` orders stay, on its present terms. The channel's dates are brought up to
 // date.

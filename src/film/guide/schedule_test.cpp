@@ -180,6 +180,29 @@ TEST_F(Schedule, GivesNewTermsToAllThatHasYetToBegin) {
   EXPECT_THAT(standing(), ElementsAre(HasSubstr("News")));
 }
 
+TEST_F(Schedule, KeepsTermsThatOnlyItsOrdersRememberAfterARestore) {
+  const std::vector guide{listing("News", 0, 30), listing("Quiz", 30, 60)};
+  load({guide[0]});
+  const Channel backed_up = channel;
+  channel.mutable_terms()->set_protect(true);
+  channel.mutable_terms()->set_given_ms(now);
+  load(guide);
+  channel = backed_up;
+  learn_from_orders(channel, unfinished());
+  EXPECT_TRUE(channel.terms().protect());
+  EXPECT_EQ(store(order_past_the_guide(channel, date())), 0);
+  EXPECT_EQ(load(guide), 0);
+}
+
+TEST_F(Schedule, LeavesNoDoubleIfACorrectionBreaksOffAndIsGivenAgain) {
+  load({listing("News", 0, 30), listing("Quiz", 30, 60)});
+  channel.mutable_terms()->set_protect(true);
+  store({.added = apply_guide(channel, {}, unfinished(), catalog, date()).added});
+  EXPECT_EQ(load({}), 2);
+  EXPECT_THAT(standing(), ElementsAre(HasSubstr("12:00) 1"), HasSubstr("12:30) 1")));
+  EXPECT_TRUE(capture::is_called_off(orders.at(1)));
+}
+
 TEST_F(Schedule, GoesOnInHoursOnceTheGuideHasRunOutAndNotBeforeItHasOne) {
   EXPECT_EQ(store(order_past_the_guide(channel, date())), 0);
   load({listing("Film", 0, 90)});
