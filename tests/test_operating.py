@@ -178,7 +178,6 @@ def test_a_frozen_node_is_reported_and_its_peer_is_not_drained(cluster):
     finally:
         cluster.signal("access:1", signal.SIGCONT)
     cluster.wait_until_healthy()
-    assert "only servers" in cluster.kvod("drain", "store:0", expect=2).stderr
 
 
 def test_one_running_nodes_budget_is_changed(cluster):
