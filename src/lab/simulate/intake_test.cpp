@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "lab/simulate/faults.h"
 #include "lab/simulate/simulate.h"
@@ -180,6 +181,18 @@ TEST_P(IntakeThatQueues, IsFoundByItsNodeBeforeFilmIsLostAndNoServerIsBlamed) {
   EXPECT_EQ(after.back().gap_frames, 0);
   EXPECT_EQ(after.back().stalls, 0);
   EXPECT_GE(after.back().watching, 55);
+}
+
+TEST_P(IntakeThatQueues, IsFoundIfItNarrowsUnderASteadyLoad) {
+  play(80, 32, {"duration_s=45"});
+  EXPECT_THAT(troubles, testing::Contains("intake_narrow"));
+  EXPECT_THAT(troubles, testing::Not(testing::Contains("link_narrow")));
+}
+
+TEST_P(IntakeThatQueues, ExpectedToFailLeavesNoLastingGapsIfItNarrowsUnderASteadyLoad) {
+  play(80, 32, {"duration_s=45"});
+  const auto late_gaps = after.back().gap_frames - after.end()[-3].gap_frames;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_gaps, 0), "late_gaps");
 }
 
 // Those whose pictures do not fit have been interrupted by the last ten seconds.
