@@ -46,3 +46,19 @@ Each column takes about 10 s on eight threads, and under 200 MB.
 On `friday-small` interval caching shows 813 streams against our 799. Judged at an instant, it never pays to
 fill an interval, and those viewers use a control every two minutes; 191 of our streams are just that cost. We
 left it so and labelled it, as charging fairly would need a full simulation of a design that we do not build.
+
+## A fair cache
+
+The fixed cache was not fair. kvod's boxes hold 40 s, its scans have tracks of their own, and it keeps film between viewers, and a cache could have all three. The fair cache does, and lacks only the multicast between nodes. It is still told the true popularity, and suffers no fault.
+
+Judging it at an instant would fill its intervals for free, as above. So each film is played at 24 points for each node. A point comes from a server when a viewer lacks it, and is kept while another is within a reach of it, also through a pause, and also if that one then leaves.
+Each node tries seven divisions of its synch buffer between such holds and fixed contents, and finds the reach that fills each.
+
+| Planned, seed 7301, mean | LRU | Fixed | Fair | Fair over fixed | The same in a separate model, on seed 1 |
+|---|---|---|---|---|---|
+| friday-flash | 11,764 | 10,043 | 9,242 | 0.920 | 0.916 |
+| million-homes | 84,081 | 47,496 | 46,477 | 0.979 | 0.977 |
+
+A miss is spread over the film that its point stands for. As an impulse, chance would have added some 5% to the busiest minute.
+
+`kvod plan` used to pass over `network.core.multicast = false`. It now tells each node that it hears no groups, as a real one would find. The less watched titles of friday-flash then take 1,936 streams for 1,379, and the fair cache 1,784: **sharing between nodes is kvod's whole lead.**

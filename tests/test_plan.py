@@ -1,5 +1,7 @@
 """`kvod plan`: the policy without packets."""
 
+from pathlib import Path
+
 import pytest
 
 from harness import ROOT, SMALL, evening, kvod, report, settings
@@ -89,6 +91,14 @@ def test_larger_boxes_take_no_more_streams_at_either_hop(tmp_path):
     )
     for streams in ("server_streams_mean", "plant_streams_mean"):
         assert large[streams] < small[streams]
+
+
+def test_a_core_without_multicast_shares_nothing_between_nodes(tmp_path: Path) -> None:
+    def streams(*changes: str) -> float:
+        planned = report_of("plan", FRIDAY_SMALL, tmp_path, *changes, flags=["--no-baselines"])
+        return planned["server_streams_mean"]
+
+    assert streams("network.core.multicast=false") > 1.1 * streams()
 
 
 def test_a_sweep_trades_buffer_for_servers(tmp_path):

@@ -1,1 +1,1 @@
-kvod_library(baselines USES kvod_audience kvod_report)
+kvod_library(baselines USES kvod_audience kvod_report TBB::tbb)

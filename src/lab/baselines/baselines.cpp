@@ -1,6 +1,7 @@
 #include "lab/baselines/baselines.h"
 
 #include <fmt/core.h>
+#include <tbb/task_arena.h>
 
 #include <algorithm>
 #include <array>
@@ -97,16 +98,6 @@ auto on_threads(const Work& work) {
   return whole;
 }
 
-std::vector<Baseline> caches_for(const Audience& audience, const Demand& demand) {
-  const Scenario& scenario = audience.scenario();
-  const bool warm = scenario.cluster.flash > 0 && scenario.past && scenario.past->evenings > 0;
-  const Demand yesterday = warm ? earlier_demand(audience, 1) : Demand{};
-  return {{"lru_cache", "LRU edge cache",
-           on_threads([&](int thread) { return run_caches(audience, demand, yesterday, thread); })},
-          {"fixed_cache", "Edge cache with the best fixed contents",
-           fixed_cache(audience, demand, cache_size(scenario.cluster))}};
-}
-
 std::vector<Baseline> with_scans(std::vector<Baseline> baselines, const Demand& demand) {
   Series scans;
   for (const Play& scan : demand.scans) scans.add_level(scan.from, scan.until, scan.streams);
@@ -114,11 +105,27 @@ std::vector<Baseline> with_scans(std::vector<Baseline> baselines, const Demand& 
   return baselines;
 }
 
+std::vector<Baseline> caches_for(const Audience& audience, const Demand& demand) {
+  const Scenario& scenario = audience.scenario();
+  const bool warm = scenario.cluster.flash > 0 && scenario.past && scenario.past->evenings > 0;
+  const Demand yesterday = warm ? earlier_demand(audience, 1) : Demand{};
+  std::vector<Baseline> caches = with_scans(
+      {{"lru_cache", "LRU edge cache",
+        on_threads([&](int thread) { return run_caches(audience, demand, yesterday, thread); })},
+       {"fixed_cache", "Edge cache with the best fixed contents",
+        fixed_cache(audience, demand, cache_size(scenario.cluster))}},
+      demand);
+  const Series fair = tbb::task_arena(kThreadsEach).execute([&] {
+    return fair_cache(audience, demand, scenario.cluster.box_buffer - kLeastBoxBuffer);
+  });
+  caches.push_back({"fair_cache", "Fair cache: fixed, with intervals and box memory", fair});
+  return caches;
+}
+
 }  // namespace
 
 std::vector<Baseline> compute_caches(const Audience& audience) {
-  const Demand demand = demand_of(audience);
-  return with_scans(caches_for(audience, demand), demand);
+  return caches_for(audience, demand_of(audience));
 }
 
 std::vector<Baseline> compute_baselines(const Audience& audience) {
@@ -144,8 +151,9 @@ std::vector<Baseline> compute_baselines(const Audience& audience) {
        *best},
       {"ideal_grouping", "Ideal grouping of one instant", sampled.ideal},
       {"ideal_grouping_with_boxes", "Ideal grouping, with box memory", sampled.ideal_with_boxes}};
+  baselines = with_scans(std::move(baselines), demand);
   std::ranges::move(caches.get(), std::inserter(baselines, baselines.begin() + 1));
-  return with_scans(std::move(baselines), demand);
+  return baselines;
 }
 
 }  // namespace kvod::lab

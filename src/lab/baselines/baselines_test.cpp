@@ -1,5 +1,6 @@
 #include "lab/baselines/baselines.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <bit>
@@ -81,6 +82,21 @@ TEST(Baselines, AFixedCacheKeepsWhatIsLikeliestAndNotWhatHappensToBePlayed) {
   EXPECT_EQ(fixed_cache(audience, demand, 10.0 * (last + 1)).mean(0, 10), 0);
 }
 
+TEST(Baselines, AFairCacheKeepsFilmBetweenViewersAndInTheirBoxes) {
+  const auto streams = [](Seconds buffer, Seconds box, Seconds apart) {
+    const Audience audience =
+        make_audience({fmt::format("cluster.synch_buffer_s={}", buffer), "catalog.length_s=300",
+                       "duration_s=400", "measure_from_s=0"});
+    const auto last = static_cast<std::uint32_t>(audience.catalog().size() - 1);
+    const Demand demand{{{0, 300, 0, last}, {apart, apart + 300, -apart, last}}};
+    return fair_cache(audience, demand, box).mean(0, 400) * 400 / 300;
+  };
+  // The follower is not in sight until it begins, so what passed before that comes again.
+  EXPECT_NEAR(streams(100, 0, 50), 1 + 50.0 / 300, 0.05);
+  EXPECT_GT(streams(20, 0, 50), 1.9);
+  EXPECT_NEAR(streams(20, 40, 50), 1 + 50.0 / 300, 0.05);
+}
+
 TEST(Baselines, AtHalfTheRateAllTakeHalfTheStreamsInHalfTheMemory) {
   const std::vector<Baseline> whole =
       compute_baselines(make_audience({"cluster.synch_buffer_s=3000", "cluster.box_buffer_s=4"}));
@@ -103,6 +119,7 @@ TEST(Baselines, RankAsTheyShouldOnAWholeAudience) {
   EXPECT_NEAR(mean["one_stream_a_viewer"], 1932, 12);
   EXPECT_LT(mean["lru_cache"], mean["one_stream_a_viewer"]);
   EXPECT_LT(mean["fixed_cache"], mean["lru_cache"]);
+  EXPECT_LT(mean["fair_cache"], mean["fixed_cache"]);
   EXPECT_LT(mean["textbook"], mean["lru_cache"]);
   EXPECT_LT(mean["ideal_grouping"], std::min(mean["textbook"], mean["interval_caching"]));
   EXPECT_LT(mean["ideal_grouping_with_boxes"], mean["ideal_grouping"]);

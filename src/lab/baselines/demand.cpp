@@ -84,10 +84,16 @@ void join_unbroken(std::vector<Play>& plays, std::size_t first) {
         std::abs(play.phase - last.phase) < 1e-6) {
       last.until = play.until;
     } else {
+      if (play.title == last.title) last.stays = play.from - last.until;
       plays[++kept] = play;
     }
   }
   plays.resize(std::min(plays.size(), kept + 1));
+}
+
+std::uint64_t seed_of_the_past(const Scenario& scenario) {
+  constexpr std::uint64_t kPastSalt = 0x9A57;  // keeps these draws apart from all others
+  return scenario.seed ^ mix(kPastSalt);
 }
 
 }  // namespace
@@ -113,20 +119,22 @@ Demand demand_of(const Audience& audience) {
   return demand;
 }
 
-Demand earlier_demand(const Audience& audience, int ago) {
-  constexpr std::uint64_t kPastSalt = 0x9A57;  // keeps these draws apart from all others
-  Scenario then = audience.scenario();
-  const std::uint64_t seed = then.seed ^ mix(kPastSalt);
+std::vector<bool> new_titles_of(const Audience& audience) {
   const std::size_t titles = audience.catalog().size();
   std::vector<bool> is_new(titles);
-  Random random(seed);
-  for (auto left = std::lround(then.past->new_titles * titles); left > 0;) {
+  Random random(seed_of_the_past(audience.scenario()));
+  for (auto left = std::lround(audience.scenario().past->new_titles * titles); left > 0;) {
     const std::size_t title = random.below(titles);
     if (!is_new[title]) --left;
     is_new[title] = true;
   }
+  return is_new;
+}
 
-  then.seed = Random(seed, ago).next();
+Demand earlier_demand(const Audience& audience, int ago) {
+  const std::vector<bool> is_new = new_titles_of(audience);
+  Scenario then = audience.scenario();
+  then.seed = Random(seed_of_the_past(then), ago).next();
   Demand demand = demand_of(Audience(then, audience.catalog()));
   const auto did_not_happen = [&](const Play& play) {
     const AudienceSpec& spec = then.audiences[play.audience];

@@ -16,6 +16,7 @@ struct Play {
   std::uint32_t node = 0;
   std::uint32_t audience = 0;
   float streams = 1;  // its title's rate
+  Seconds stays = 0;  // after `until`, in a pause or scan, before it plays this title again
 };
 
 // What an audience asks for if every wish is met at once.
@@ -28,6 +29,8 @@ struct Demand {
 };
 
 Demand demand_of(const Audience& audience);
+// By title: whether it was missing from the evenings of the scenario's [history].
+std::vector<bool> new_titles_of(const Audience& audience);
 // Of an evening of the scenario's [history], so many days ago. It leaves out the titles that were
 // not there then, and the audiences that have come for one title.
 Demand earlier_demand(const Audience& audience, int ago);

@@ -18,6 +18,11 @@ Series lru_cache(std::span<const Play> plays, Seconds memory, Seconds piece, Sec
 // played there, and was told beforehand which those are.
 Series fixed_cache(const Audience& audience, const Demand& demand, Seconds memory);
 
+// The same cache with all that kvod has, but for the multicast between nodes. It also keeps film
+// between its viewers, within the synch buffer, and their boxes take `box_memory` of it early. Its
+// scans have tracks of their own, and are counted here.
+Series fair_cache(const Audience& audience, const Demand& demand, Seconds box_memory);
+
 // Each node keeps the film between two of its own viewers, the closest pairs first. The
 // streams that it would take to fill those intervals are not counted.
 double interval_caching(std::span<const Play> playing, const ClusterSpec& cluster);

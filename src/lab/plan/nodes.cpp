@@ -122,6 +122,7 @@ void Nodes::start(NodeName name, Seconds now) {
     if (peer != name.index) limits.peers.push_back(AccessId(peer));
   }
   node.policy.emplace(limits, node.meter, node);
+  node.policy->set_hears_groups(to_time(now), scenario_.network.core.multicast);
   mount_flash(name.index, now);
   for (const auto& server : servers_) connect(server->index, name.index, now);
 }

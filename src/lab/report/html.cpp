@@ -37,7 +37,7 @@ li { display: inline-block; margin-right: 18px }
 li i { display: inline-block; width: 16px; height: 3px; margin: 0 6px 3px 0; background: currentColor }
 .c0 { color: #1f6feb } .c1 { color: #8893a5 } .c2 { color: #e8833a } .c3 { color: #c62f3e }
 .c4 { color: #9a5cd0 } .c5 { color: #b8960c } .c6 { color: #1a9e8f } .c7 { color: #d46aa8 }
-.c8 { color: #5a9e32 }
+.c8 { color: #5a9e32 } .c9 { color: #8a5a2b }
 )";
 
 // Draws series against the run's clock, with the warm-up and the faults shaded.
