@@ -40,7 +40,7 @@ class BufferPrice {
   void spend(ByteCount bytes) { affordable_ = std::max(ByteCount{}, affordable_ - bytes); }
 
  private:
-  static constexpr Seconds kLongestHold = 3600;
+  static constexpr Seconds kLongestHold = 7200;
   static constexpr Seconds kFirstWorth = 900;
   static constexpr Duration kSteerEvery = std::chrono::milliseconds(500);
 

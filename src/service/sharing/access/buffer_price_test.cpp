@@ -16,5 +16,16 @@ TEST(BufferPrice, KeepsRoomForGuestsButNeverMuchOfTheBuffer) {
   EXPECT_NEAR(room_for(5000), 250, 25);
 }
 
+TEST(BufferPrice, ALoneViewerIsNoSignOfOthersAtEveryNode) {
+  const auto reach = [](int nodes, std::size_t viewers) {
+    const AccessLimits limits{.synch_buffer = from_stream_seconds(1e5), .access_nodes = nodes};
+    Film film{.timeline = {.extent = {.end = 90'000}}};
+    film.viewers.resize(viewers);
+    return BufferPrice(limits).reach(film);
+  };
+  EXPECT_EQ(reach(56, 1), reach(1, 1));
+  EXPECT_EQ(reach(56, 2), reach(1, 112));
+}
+
 }  // namespace
 }  // namespace kvod::sharing
