@@ -34,6 +34,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [An end is believed only as a recorded fact](an-end-is-a-recorded-fact.md)
 - [A slow feed is stretched](a-slow-feed-is-stretched.md)
 - [What to compare the headline with](baselines.md)
+- [The reach of a rare title](the-reach-of-a-rare-title.md)
 
 ## Capacity and admission
 
@@ -158,6 +159,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [More copies for a blockbuster](copies-for-a-blockbuster.md)
 - [Servers say what they have](servers-say-what-they-have.md)
 - [What belongs on flash](what-belongs-on-flash.md)
+- [New titles: learning them, and filling in passing](filling-in-passing.md)
 - [A slow or dead drive](a-slow-or-dead-drive.md)
 - [A label for each disk](a-label-for-each-disk.md)
 - [What the operator decided is stored](decisions-are-stored.md)

@@ -23,6 +23,8 @@ class Site(Cluster):
         with self:
             self.ingest("testsrc")
             assert "has flash" in self.kvod("flash", "pin", "film-1", expect=1).stderr
+            forecast = self.kvod("ingest", folder / "film-1.mp4", "--expect-rank", 1, expect=1)
+            assert "has flash" in forecast.stderr
         text = self.file.read_text()
         self.file.write_text(text.replace("[[access]]", "[[access]]\nflash = { size_gb = 0.1 }"))
         self.start()
@@ -66,6 +68,18 @@ def test_a_title_with_renditions_counts_as_one(site):
     site.pin()
     assert len(site.tracks()) == 2
     assert site.flash()["titles"] == 1
+
+
+def test_a_title_that_is_expected_to_be_watched_is_written_before_it_is(site: Site) -> None:
+    def listed() -> list[tuple[int, int]]:
+        return [(row["expected_rank"], len(row["nodes"])) for row in site.json("flash")["titles"]]
+
+    site.ingest("testsrc2", "--replace", "--expect-rank", 20)
+    wait_until(lambda: listed() == [(20, 2)])
+    site.kvod("flash", "expect", "film-1", 3)
+    assert listed() == [(3, 2)]
+    site.kvod("flash", "expect", "film-1", 0, expect=2)
+    assert "no title" in site.kvod("flash", "expect", "film-3", 1, expect=1).stderr
 
 
 def test_a_pinned_title_is_written_kept_over_a_restart_and_replaced_when_damaged(site):

@@ -2,6 +2,7 @@
 
 import random
 from datetime import datetime, timedelta
+from pathlib import Path
 
 import pytest
 
@@ -40,6 +41,18 @@ def test_a_small_neighborhood_beats_the_best_cache_with_no_flash_and_by_a_fifth_
     for point, factor in zip(points, [1, 0.8, 0.8]):
         fixed = point["fixed_cache"]["server_streams"]
         assert point["server_streams"] / factor < fixed < point["lru_cache"]["server_streams"]
+
+
+def test_a_forecast_puts_new_titles_on_flash_before_the_evening(tmp_path: Path) -> None:
+    def streams(*more: str) -> float:
+        kvod("plan", NEIGHBORHOOD, "--out", tmp_path, "--no-baselines",
+             *settings("fault=[]", *more))
+        return report(tmp_path)["server_streams_mean"]
+
+    known = streams()
+    unforeseen = streams("history.new_titles=0.5")
+    foreseen = streams("history.new_titles=0.5", "history.forecast_error=1.5")
+    assert foreseen < known + (unforeseen - known) / 3
 
 
 def test_a_sweep_with_no_history_says_that_the_flash_starts_empty(tmp_path):

@@ -190,8 +190,9 @@ TEST_F(Limits, TheMostCountsAndPinsComeBackAfterALossEvenIfSomebodyPinsFirst) {
   flash::StoredPopularity node(store_.config(), kPatience);
   node.amend([](flash::Popularity& popularity) {
     for (std::uint64_t id = 1; id <= flash::Popularity::kMostTracks; ++id) {
-      popularity.tracks[{TitleId{id}, Track::kPlay}] = {1, 1, 1};
+      popularity.tracks[{TitleId{id}, Track::kPlay}] = {1, 1, 1, ~0U};
       popularity.pinned.insert(TitleId{id});
+      if (id <= flash::Popularity::kMostForecasts) popularity.forecasts[TitleId{id}] = {~0U, 1};
     }
   });
   flash::Popularity expected = *node.read();

@@ -61,6 +61,13 @@ void File::write(std::uint64_t offset, ByteView bytes) {
   }
 }
 
+void File::write_back(std::uint64_t offset, std::uint64_t bytes) {
+  constexpr unsigned kAndWait =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  check(::sync_file_range(descriptor_.get(), offset, bytes, kAndWait) == 0, "write");
+  ::posix_fadvise(descriptor_.get(), offset, bytes, POSIX_FADV_DONTNEED);
+}
+
 void File::resize(std::uint64_t bytes) {
   check(::ftruncate(descriptor_.get(), bytes) == 0, "resize");
 }

@@ -27,6 +27,8 @@ class File {
   // file, and the rest of its first and last sector is overwritten too.
   void read_sectors(std::uint64_t offset, std::span<std::uint8_t> out) const;
   void write(std::uint64_t offset, ByteView bytes);
+  // Waits until the drive has what was written there, and frees its pages. It is not yet durable.
+  void write_back(std::uint64_t offset, std::uint64_t bytes);
   void resize(std::uint64_t bytes);
 
  private:

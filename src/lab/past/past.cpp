@@ -1,8 +1,31 @@
 #include "lab/past/past.h"
 
+#include <cmath>
+#include <numbers>
+
+#include "base/core/random.h"
 #include "lab/baselines/demand.h"
 
 namespace kvod::lab {
+namespace {
+
+void forecast_new_titles(const Audience& audience, Seconds today, flash::Popularity& popularity) {
+  constexpr std::uint64_t kForecastSalt = 0xF04E;
+  const Scenario& scenario = audience.scenario();
+  const std::vector<bool> is_new = new_titles_of(audience);
+  Random random(scenario.seed ^ mix(kForecastSalt));
+  for (std::size_t title = 0; title < is_new.size(); ++title) {
+    if (!is_new[title]) continue;
+    const double normal =
+        std::sqrt(2 * random.exponential(1)) * std::cos(random.between(0, 2 * std::numbers::pi));
+    const double rank = (title + 1.0) * std::pow(scenario.past->forecast_error, normal);
+    popularity.expect(audience.catalog()[title],
+                      static_cast<std::uint32_t>(std::clamp<double>(rank, 1, is_new.size())),
+                      today);
+  }
+}
+
+}  // namespace
 
 flash::Popularity learn_the_past(const Audience& audience, Seconds today) {
   constexpr Seconds kDay = 86'400;
@@ -22,6 +45,7 @@ flash::Popularity learn_the_past(const Audience& audience, Seconds today) {
     }
     popularity.add(today - ago * kDay, viewings);
   }
+  if (scenario.past->forecast_error > 0) forecast_new_titles(audience, today, popularity);
   return popularity;
 }
 

@@ -10,13 +10,15 @@ Flash::Flash(ByteCount capacity, const Directory& directory, sharing::AccessPoli
 
 ByteCount Flash::advance(Time now) {
   ByteCount written;
-  for (const auto& [id, fill] : std::map(stock.fills())) {
+  std::vector<std::pair<flash::TrackId, ByteCount>> complete;
+  for (const auto& [id, fill] : stock.fills()) {
     const ByteCount size = flash::usual_size(fill.title, id.track);
     const BlockSet sent = fill.missing - policy_.unfilled(id.title, id.track);
     written += size * sent.size() / fill.title.timeline.blocks();
     stock.received(now, id, sent);
-    if (sent == fill.missing) stock.add(now, id, size);
+    if (fill.missing.empty()) complete.emplace_back(id, size);
   }
+  for (const auto& [id, size] : complete) stock.add(now, id, size);
   return written;
 }
 

@@ -49,7 +49,8 @@ ClusterSpec read_cluster(Table table) {
 
 PastSpec read_past(Table table) {
   const PastSpec past{.evenings = static_cast<int>(table.integer("evenings", 0, kMostEvenings, 0)),
-                      .new_titles = table.number("new_titles", 0, 1, 0)};
+                      .new_titles = table.number("new_titles", 0, 1, 0),
+                      .forecast_error = table.number("forecast_error", 1, 1000, 0)};
   table.finish();
   return past;
 }

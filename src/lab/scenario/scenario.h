@@ -61,6 +61,8 @@ struct ClusterSpec {
 struct PastSpec {
   int evenings = 0;       // with the same audiences and other seeds
   double new_titles = 0;  // the share of the titles that was not there then
+  // Forecasts of their ranks are out by this factor, as a standard deviation. 0: there are none.
+  double forecast_error = 0;
 };
 
 struct NetworkSpec {

@@ -245,5 +245,48 @@ TEST(Flash, WithNoHistoryItLearnsAndOneMulticastFillsEveryNode) {
   EXPECT_LT(report.tally.server_streams.mean(160, 170), 0.5);
 }
 
+// Large drives, and three titles. One node's viewers watch the first all along its length.
+std::vector<std::string> one_hit_at_one_node(const std::string& more = "seed=1") {
+  const std::string audiences =
+      "audience=[{viewers=60, nodes=[0], titles={ranks=[1,1]}, start='spread', replace=true, "
+      "arrive_s=[0,5], controls_per_hour=0}, {viewers=6, titles={ranks=[2,3], zipf=0}, "
+      "arrive_s=[0,5], controls_per_hour=0}]";
+  return {"history.evenings=0",         "duration_s=180", "cluster.flash_s=5e6",
+          "cluster.synch_buffer_s=600", audiences,        more};
+}
+
+TEST(Flash, AMuchWatchedTitleIsWrittenAsItPassesEvenWhereNobodyWatchesIt) {
+  const Report report = evening_with(one_hit_at_one_node());
+  const Report without = evening_with(one_hit_at_one_node("cluster.flash_s=0"));
+  EXPECT_NEAR(report.tally.flash_written, 2 * 3 * 1200, 100) << "in the time of two orders";
+  EXPECT_LT(report.tally.server_streams.mean(30, 40),
+            without.tally.server_streams.mean(30, 40) + 2 * 10 + 3)
+      << "each order takes ten";
+  EXPECT_LT(report.tally.server_streams.mean(175, 180), 1);
+}
+
+TEST(Flash, AFillInPassingOutlastsAFailure) {
+  for (const char* target : {"server:busiest", "access:0"}) {
+    SCOPED_TRACE(target);
+    std::vector<std::string> settings = one_hit_at_one_node(
+        fmt::format("fault=[{{at_s=25, for_s=10, kind='kill', target='{}'}}]", target));
+    settings.emplace_back("duration_s=330");
+    EXPECT_LT(evening_with(settings).tally.server_streams.mean(325, 330), 1);
+  }
+}
+
+TEST(Flash, NothingIsWrittenWhileAReadWaits) {
+  const auto written = [](int read_ms) {
+    const auto slow = [read_ms](Nodes& nodes) {
+      for (const auto& node : nodes.access) node->disk().slow_reads.insert(read_ms / 1000.0);
+    };
+    return evening_with({"history.new_titles=0.3", "audience.0.viewers=150",
+                         "audience.0.controls_per_hour=0"},
+                        slow)
+        .tally.flash_written;
+  };
+  EXPECT_LT(written(220), written(1) / 2);
+}
+
 }  // namespace
 }  // namespace kvod::lab::simulate

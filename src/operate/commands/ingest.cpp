@@ -24,6 +24,7 @@
 #include "operate/commands/ingest_choices.h"
 #include "operate/commands/key_options.h"
 #include "operate/commands/print_json.h"
+#include "operate/upkeep/flash.h"
 
 namespace kvod::commands {
 namespace {
@@ -42,6 +43,8 @@ struct IngestOptions {
   std::optional<Seconds> longest_group;
   ingest::Choices choices;
   std::optional<store::Ladder> ladder;
+  std::optional<std::uint32_t> expected_rank;
+  std::function<void(const Title&)> published;  // may be empty
   unsigned jobs = std::max<unsigned>(2, os::count_cores() / 8);
 };
 
@@ -111,6 +114,7 @@ Turn ingest_one(ingest::Request request, const ingest::Delivery& delivery,
     request.submission = batch.submit(delivery);
     if (delivery.metadata) request.limits.run_time = delivery.metadata->run_time;
     const std::optional<ingest::Outcome> outcome = ingest::ingest(request, report_progress);
+    if (outcome && options.published) options.published(outcome->title);
     if (outcome) print_outcome(request, *outcome, json);
     return outcome ? Turn::kDone : Turn::kTaken;
   } catch (const std::runtime_error& error) {
@@ -249,12 +253,18 @@ void add_ingest(CLI::App& app) {
       "--renditions",
       [options](const std::string& text) { options->ladder = ingest::parse_ladder(text); },
       "Also make these sizes and kbit/s in H.264, as in 720p:2200,360p:700; or none");
+  CLI::Option* expects =
+      command
+          .add_option("--expect-rank", options->expected_rank,
+                      "Its likely place among the most watched, so that flash has it in time")
+          ->check(CLI::Range(1, upkeep::kLowestRank));
   command.add_flag("--json", options->json, "Print one JSON object for each file");
   command.add_option("--jobs", options->jobs, "Films to work on at once")
       ->check(CLI::Range(1, 256))
       ->capture_default_str();
   CLI::Option* dry_run =
-      command.add_flag("--dry-run", options->dry_run, "Make each asset and discard it");
+      command.add_flag("--dry-run", options->dry_run, "Make each asset and discard it")
+          ->excludes(expects);
   command
       .add_option("--bitrate-kbps", options->budgets.bitrate_kbps,
                   "One stream's rate, in a dry run")
@@ -270,6 +280,10 @@ void add_ingest(CLI::App& app) {
   command.callback([options, load_cluster = add_cluster_option(command)] {
     if (options->dry_run) return ingest_all(*options, options->budgets, std::nullopt);
     const cluster::Cluster cluster = load_cluster();
+    if (const auto rank = options->expected_rank) {
+      upkeep::require_flash(cluster);
+      options->published = [=](const Title& title) { upkeep::expect_rank(cluster, title, *rank); };
+    }
     const ingest::Destination destination = connect_to(cluster);
     if (!options->inbox.empty()) read_only_from(options->inbox);
     ingest_all(*options, cluster.budgets, destination);

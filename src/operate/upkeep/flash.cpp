@@ -36,17 +36,38 @@ Directory whole_catalog(const cluster::Cluster& cluster) {
   return directory;
 }
 
-}  // namespace
-
-void set_pinned(const cluster::Cluster& cluster, const std::string& name, bool pinned) {
-  nodes_with_flash(cluster);
+Title title_named(const cluster::Cluster& cluster, const std::string& name) {
   const Directory directory = whole_catalog(cluster);
   const Title* title = directory.find(name);
   if (title == nullptr) throw Error("there is no title \"{}\"", name);
-  flash::StoredPopularity(cluster::store_config(cluster), kStorePatience)
-      .amend([&](flash::Popularity& popularity) {
-        popularity.set_pinned(title->viewings_id(), pinned);
-      });
+  return *title;
+}
+
+void amend_popularity(const cluster::Cluster& cluster,
+                      const std::function<void(flash::Popularity&)>& change) {
+  flash::StoredPopularity(cluster::store_config(cluster), kStorePatience).amend(change);
+}
+
+}  // namespace
+
+void require_flash(const cluster::Cluster& cluster) { nodes_with_flash(cluster); }
+
+void set_pinned(const cluster::Cluster& cluster, const std::string& name, bool pinned) {
+  require_flash(cluster);
+  const TitleId id = title_named(cluster, name).viewings_id();
+  amend_popularity(cluster,
+                   [&](flash::Popularity& popularity) { popularity.set_pinned(id, pinned); });
+}
+
+void expect_rank(const cluster::Cluster& cluster, const std::string& name, std::uint32_t rank) {
+  require_flash(cluster);
+  expect_rank(cluster, title_named(cluster, name), rank);
+}
+
+void expect_rank(const cluster::Cluster& cluster, const Title& title, std::uint32_t rank) {
+  const Seconds today = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  amend_popularity(cluster,
+                   [&](flash::Popularity& popularity) { popularity.expect(title, rank, today); });
 }
 
 Json flash_titles(const cluster::Cluster& cluster) {
@@ -91,8 +112,11 @@ Json flash_titles(const cluster::Cluster& cluster) {
     const std::vector<std::string> on = holders_of(title, Track::kPlay);
     if (id.track != Track::kPlay || (on.empty() && !pinned && !due.contains(id))) continue;
     const auto counts = popularity->tracks.find({title.viewings_id(), Track::kPlay});
+    const auto forecast = popularity->forecasts.find(title.viewings_id());
+    const bool is_expected = forecast != popularity->forecasts.end();
     titles.push_back({{"name", title.name},
                       {"pinned", pinned},
+                      {"expected_rank", is_expected ? Json(forecast->second.rank) : Json()},
                       {"viewings", counts == popularity->tracks.end() ? 0 : counts->second.lasting},
                       {"nodes", on},
                       {"scan_track_nodes", holders_of(title, Track::kScan)}});

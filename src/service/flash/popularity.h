@@ -28,14 +28,27 @@ struct Popularity {
     // Its share of all viewing, as last revised. Revising it only for a real change keeps titles
     // that are about as popular from taking turns on the drives.
     double standing = 0;
+    std::uint32_t added = 0;  // the last of the `additions` that had any of it
 
     bool operator==(const Counts&) const = default;
   };
 
+  // Where the operator expects a title to stand, before it has been watched.
+  struct Forecast {
+    std::uint32_t rank = 1;
+    Seconds until = 0;  // a date
+
+    bool operator==(const Forecast&) const = default;
+  };
+
+  static constexpr std::size_t kMostForecasts = 5'000;
   static constexpr std::size_t kMostTracks = 30'000;
   static constexpr std::size_t kMostUnpinned = 1'000;
 
   void set_pinned(TitleId title, bool is_pinned);
+  // The title stands no lower than that until it has been on offer for three days, counted from
+  // `today` or its licence's start. If there are too many forecasts, the lowest is forgotten.
+  void expect(const Title& title, std::uint32_t rank, Seconds today);
   // `today` is a date, in seconds.
   void add(Seconds today, const Viewings& viewings);
   // Only of the titles on offer.
@@ -46,8 +59,10 @@ struct Popularity {
   bool operator==(const Popularity&) const = default;
 
   Seconds date = 0;  // to which the counts have faded
+  std::uint32_t additions = 0;
   std::map<TrackId, Counts> tracks;
-  std::set<TitleId> pinned;  // by viewings_id()
+  std::map<TitleId, Forecast> forecasts;  // by viewings_id(), like the pins
+  std::set<TitleId> pinned;
   // The last to be unpinned, oldest first. A value that was begun after the store's loss needs them
   // to overrule the pins that nodes remember.
   std::vector<TitleId> unpinned;

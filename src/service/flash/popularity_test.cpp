@@ -91,6 +91,45 @@ TEST(Popularity, ACorrectedMasterInheritsTheCountsAndThePin) {
   EXPECT_THAT(popularity.rank(directory), ElementsAre(play(9), scan(9), play(1)));
 }
 
+TEST(Popularity, AForecastHoldsUntilTheTitleHasBeenOnOfferForThreeDays) {
+  const Directory directory = catalog_of(5);
+  Title later = *directory.find(TitleId{5});
+  later.window.opens = std::chrono::sys_seconds(std::chrono::days(10));
+  Popularity popularity;
+  popularity.expect(later, 100, 0);
+  popularity.expect(*directory.find(TitleId{4}), 2, 0);
+  EXPECT_THAT(popularity.rank(directory), ElementsAre(play(4), play(5)));
+  const auto ranking_on = [&](int day) {
+    popularity.add(day * kDay, {{play(1), 900}, {play(2), 300}, {play(3), 100}});
+    return popularity.rank(directory);
+  };
+  EXPECT_THAT(ranking_on(2), ElementsAre(play(1), play(2), play(4), play(3), play(5)));
+  EXPECT_THAT(ranking_on(12), ElementsAre(play(1), play(2), play(3), play(5)));
+  EXPECT_THAT(ranking_on(14), ElementsAre(play(1), play(2), play(3)));
+}
+
+TEST(Popularity, TheLowestOfTooManyForecastsIsForgotten) {
+  Popularity popularity;
+  for (std::uint32_t rank = Popularity::kMostForecasts + 1; rank > 0; --rank) {
+    popularity.expect({.id = TitleId{rank}}, rank, 0);
+  }
+  EXPECT_EQ(popularity.forecasts.rbegin()->first, TitleId{Popularity::kMostForecasts});
+}
+
+TEST(Popularity, ANewTitleEntersAFullRecordThoughNoOneNodeSeesMuchOfIt) {
+  Popularity popularity;
+  Viewings past;
+  for (int id = 2; id <= 40'000; ++id) past[play(id)] = 5 + 1e5 / id;
+  popularity.add(0, past);
+  for (int node = 0; node < 30; ++node) {
+    Viewings viewings{{play(1), 0.5}};
+    for (int id = 0; id < 500; ++id) viewings[play(50'000 + 500 * node + id)] = 0.1;
+    popularity.add(7 * kDay, viewings);
+  }
+  ASSERT_TRUE(popularity.tracks.contains(play(1)));
+  EXPECT_GT(popularity.tracks.at(play(1)).standing, popularity.tracks.at(play(5000)).standing);
+}
+
 TEST(Popularity, AWrongClockForgetsNothingAndTheRecordIsBounded) {
   Popularity popularity;
   Viewings many;

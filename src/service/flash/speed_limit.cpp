@@ -59,6 +59,10 @@ void SpeedLimit::review(Time now, double viewers) {
   if (must_prove_ == 0 && (swamped || speed_ < needed_)) must_prove_ = needed_;
 }
 
+bool SpeedLimit::is_pressed(Time now) const {
+  return !pending_.empty() && now > *pending_.begin() + kLate / 2;
+}
+
 int SpeedLimit::begin_trial(Time now) {
   trial_at_ = now + kTrialEvery;
   trial_ = {now, bytes_, reads_};

@@ -22,6 +22,8 @@ class SpeedLimit final : public server::ReadMeter {
   // Many times a second, with the viewers that the drive is serving.
   void review(Time now, double viewers);
 
+  // Whether a read has waited for so long that a write could make it late.
+  bool is_pressed(Time now) const;
   bool is_due_a_trial(Time now) const {
     return speed_ != kNone && trying_ == 0 && now >= trial_at_;
   }

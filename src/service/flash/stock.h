@@ -25,9 +25,16 @@ class Stock {
   static constexpr Seconds kFollowEvery = 10;
 
   struct Fill {
+    // A much watched title passes whole on its viewers' streams, and so costs the servers nothing.
+    // Only what does not is ordered: journal/filling-in-passing.md.
+    enum class Way : std::uint8_t { kInPassing, kOrdered };
+
     Title title;
     BlockSet missing;
     Time progressed;
+    Way way = Way::kInPassing;
+    double ordered = 0;     // the share of the track that was missing when it was ordered
+    BlockIndex lately = 0;  // received since the ranking was last followed
   };
   // The track, or the part of it that was written, is to go from the drive.
   using Erase = std::function<void(TrackId)>;
@@ -64,9 +71,17 @@ class Stock {
   const WriteAllowance& allowance() const { return allowance_; }
 
  private:
+  // The held tracks that are not among the best, listed only once room is needed.
+  struct Victims {
+    const Ranking& ranking;
+    const Ranking& best;
+    std::optional<Ranking> left;  // the first to go last
+  };
+
   void serve(Time now, TrackId id, bool served);
   void drop_withdrawn(Time now);
-  bool make_room(Time now, ByteCount size, const Ranking& ranking);
+  void begin_fills(Time now, const Ranking& best, Victims& victims);
+  bool make_room(Time now, ByteCount size, Victims& victims);
 
   ByteCount capacity_;
   const Directory& directory_;

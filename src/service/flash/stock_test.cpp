@@ -12,6 +12,8 @@ using testing::Key;
 
 constexpr ByteCount kSize = from_stream_seconds(120);
 
+constexpr ByteCount kLargeDrive = from_stream_seconds(5e6);  // may be written at 139 streams
+
 TrackId play(int title) { return {TitleId(title), Track::kPlay}; }
 
 // A node with no server, so that a viewer is granted only what is on its flash.
@@ -130,6 +132,46 @@ TEST_F(StockTest, TitlesThatNoServerSendsDoNotHoldUpTheRest) {
   EXPECT_THAT(stock.fills(), ElementsAre(Key(play(3)), Key(play(4))));
   EXPECT_NEAR(to_stream_seconds(stock.allowance().owed(now + 6min)), to_stream_seconds(2 * kSize),
               1);
+}
+
+TEST_F(StockTest, OnlyWhatDoesNotPassIsOrdered) {
+  using enum Stock::Fill::Way;
+  const auto way_of = [this](int title) { return stock.fills().at(play(title)).way; };
+  stock.set_capacity(kLargeDrive);
+  stock.follow(now, titles(1, 101));
+  EXPECT_EQ(std::tuple(way_of(1), way_of(2)), std::tuple(kInPassing, kInPassing));
+  stock.received(now, play(1), BlockRange{0, 200});
+  stock.follow(now + 10s, titles(1, 101));
+  EXPECT_EQ(std::tuple(way_of(1), way_of(2)), std::tuple(kInPassing, kOrdered));
+  stock.add(now, play(2), kSize);
+  stock.follow(now + 20s, titles(1, 101));
+  EXPECT_EQ(way_of(1), kOrdered);
+}
+
+TEST_F(StockTest, APremiereIsOrderedAtOnce) {
+  stock.set_capacity(kLargeDrive);
+  hold(titles(2, 101));
+  stock.follow(now, titles(1, 101));
+  EXPECT_EQ(stock.fills().at(play(1)).way, Stock::Fill::Way::kOrdered);
+}
+
+TEST_F(StockTest, NoFillBeginsWhileTheDriveWritesAsFastAsItMay) {
+  Title long_one = *directory.find(TitleId{1});
+  long_one.timeline.extent.end *= 10;
+  directory.put(long_one);
+  Stock large(kLargeDrive, directory, policy, [](TrackId) {});
+  large.follow(now, titles(1, 101));
+  EXPECT_EQ(large.fills().size(), 4) << "each may take 32 streams";
+  large.received(now, play(1), BlockRange{0, 2400});
+  large.follow(now + 10s, titles(1, 101));
+  EXPECT_EQ(large.fills().size(), 4) << "the first takes 115";
+}
+
+TEST_F(StockTest, AFillInPassingEndsWhenItsTitleSlipsDownTheRanking) {
+  stock.set_capacity(kLargeDrive);
+  stock.follow(now, titles(1, 101));
+  stock.follow(now + 10s, titles(2, 101));
+  EXPECT_THAT(erased, ElementsAre(play(1)));
 }
 
 TEST_F(StockTest, ASlowDriveLeavesItsMostWatchedTitlesToTheServers) {

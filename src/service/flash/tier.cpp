@@ -123,9 +123,15 @@ void Tier::follow(Time now, const Ranking& ranking) {
   }
 }
 
-// What the synch buffer had before the fill began will not come again.
+// What the synch buffer had before the fill began will not come again. Fills in passing are too
+// many to look for all at once, and take turns.
 void Tier::glean(Time now) {
-  for (const auto& [id, fill] : stock_.fills()) {
+  const auto& fills = stock_.fills();
+  auto turn = fills.upper_bound(gleaned_);
+  if (turn == fills.end()) turn = fills.begin();
+  if (turn != fills.end()) gleaned_ = turn->first;
+  for (const auto& [id, fill] : fills) {
+    if (fill.way == Stock::Fill::Way::kInPassing && id != gleaned_) continue;
     for (const BlockRange run : fill.missing) {
       for (BlockIndex block = run.from; block < run.until; ++block) {
         offer(now, {id.title, id.track, block});
@@ -137,7 +143,7 @@ void Tier::glean(Time now) {
 void Tier::offer(Time now, const wire::BlockName& name) {
   const auto fill = stock_.fills().find({name.title, name.track});
   if (fill == stock_.fills().end() || !fill->second.missing.contains(name.index)) return;
-  if (writing_.size() == kMostWriting || writing_.contains(name)) return;
+  if (writing_.size() == kMostWriting || writing_.contains(name) || limit_.is_pressed(now)) return;
   wire::BlockRef block = owner_.buffered(now, name);
   if (!block) return;
   writing_.insert(name);

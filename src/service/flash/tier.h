@@ -92,6 +92,7 @@ class Tier final : private media::Shelf {
   bool failing_ = false;
   Time moved_by_ = kNever;   // while its viewers are given time to move
   std::uint64_t tried_ = 0;  // blocks, in trials of its speed
+  TrackId gleaned_;          // whose turn was the last
   Time survey_at_;
   Time tend_at_;
   std::string unreadable_;

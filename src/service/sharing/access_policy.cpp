@@ -77,7 +77,11 @@ void AccessPolicy::resize(Time now, const Title& title) {
   });
 }
 void AccessPolicy::fill(Time now, const Title& title, Track track, const BlockSet& blocks) {
-  apply(now, [&](State& state) { state.fill(now, title, track, blocks); });
+  apply(now, [&](State& state) { state.fill(now, title, track, blocks, false); });
+}
+
+void AccessPolicy::fill_in_passing(Time now, const Title& title, const BlockSet& blocks) {
+  apply(now, [&](State& state) { state.fill(now, title, Track::kPlay, blocks, true); });
 }
 
 // It has no effects yet, so it may come in the midst of anything that transport does.

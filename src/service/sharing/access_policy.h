@@ -171,6 +171,9 @@ class AccessPolicy {
   void resize(Time now, const Title& title);
   // Has the servers send these blocks once, from spare capacity, for the node to store.
   void fill(Time now, const Title& title, Track track, const BlockSet& blocks);
+  // Takes these play blocks only as they pass on viewers' streams, its own or other nodes'. That
+  // goes on until the title is resident, or `fill` is called for its play track.
+  void fill_in_passing(Time now, const Title& title, const BlockSet& blocks);
 
   // The synch buffer has had to drop a play block. Whoever needs it must lease it again.
   void lose(Time now, TitleId title, BlockIndex block);

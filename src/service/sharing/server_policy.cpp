@@ -252,7 +252,9 @@ class ServerPolicy::State {
       if (stream.title != ask.title || stream.track != ask.track || stream.unicast) return;
       const bool helps =
           !fills || !(ask.blocks & stream.lease.blocks() & stream.coming(now)).empty();
-      if (found == nullptr && stream.fills == fills && helps) found = &stream;
+      // A fill may ride a stream of viewers that it names.
+      const bool suits = stream.fills == fills || (fills && stream.id == ask.stream);
+      if (found == nullptr && suits && helps) found = &stream;
     };
     if (ask.stream != StreamId{}) {
       if (Stream* named = schedule_.find(ask.stream)) consider(*named);

@@ -14,6 +14,7 @@ namespace fs = std::filesystem;
 constexpr std::array<char, 8> kMagic{'K', 'V', 'O', 'D', 'F', 'L', 'S', '1'};
 
 constexpr std::uint64_t kMostBlocks = 1 << 26;
+constexpr std::uint64_t kWrittenAtOnce = 1 << 20;
 
 struct Footer {
   std::array<char, 8> magic = kMagic;
@@ -87,6 +88,11 @@ void TrackWriter::add(const wire::Block& block) {
   if (index >= index_.rows_.size()) index_.rows_.resize(index + 1);
   index_.rows_[index] = {end_, block.shape().bytes, media::checksum_of(datagrams)};
   end_ += datagrams.size();
+  // Left to itself, the kernel would save up gigabytes, and reads would queue behind them.
+  const std::uint64_t whole = end_ - end_ % kWrittenAtOnce;
+  if (whole == written_back_) return;
+  file_.write_back(written_back_, whole - written_back_);
+  written_back_ = whole;
 }
 
 TrackIndex TrackWriter::finish(const fs::path& path, TrackId id, std::uint64_t edition,

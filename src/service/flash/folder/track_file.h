@@ -48,6 +48,7 @@ class TrackWriter {
   std::filesystem::path draft_;
   media::File file_;
   std::uint64_t end_ = 0;
+  std::uint64_t written_back_ = 0;  // up to here
   TrackIndex index_;
 };
 

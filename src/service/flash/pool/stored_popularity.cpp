@@ -15,6 +15,7 @@ std::string encode(const Popularity& popularity, store::Date begun) {
   stored::Popularity out;
   out.set_begun_ms(begun.time_since_epoch().count());
   out.set_date(popularity.date);
+  out.set_additions(popularity.additions);
   for (const auto& [id, counts] : popularity.tracks) {
     stored::Popularity::Track& track = *out.add_tracks();
     track.set_title(raw(id.title));
@@ -22,22 +23,32 @@ std::string encode(const Popularity& popularity, store::Date begun) {
     track.set_lasting(static_cast<float>(counts.lasting));
     track.set_recent(static_cast<float>(counts.recent));
     track.set_standing(static_cast<float>(counts.standing));
+    track.set_added(counts.added);
   }
   for (const TitleId title : popularity.pinned) out.add_pinned(raw(title));
   for (const TitleId title : popularity.unpinned) out.add_unpinned(raw(title));
+  for (const auto& [title, forecast] : popularity.forecasts) {
+    stored::Popularity::Forecast& entry = *out.add_forecasts();
+    entry.set_title(raw(title));
+    entry.set_rank(forecast.rank);
+    entry.set_until(forecast.until);
+  }
   return store::versioned(out);
 }
 
 std::pair<Popularity, store::Date> decode(std::string_view value) {
   stored::Popularity in;
   store::parse_into(in, value);
-  Popularity popularity{.date = in.date()};
+  Popularity popularity{.date = in.date(), .additions = in.additions()};
   for (const stored::Popularity::Track& track : in.tracks()) {
     popularity.tracks[{TitleId{track.title()}, track.scan() ? Track::kScan : Track::kPlay}] = {
-        track.lasting(), track.recent(), track.standing()};
+        track.lasting(), track.recent(), track.standing(), track.added()};
   }
   for (const std::uint64_t title : in.pinned()) popularity.pinned.insert(TitleId{title});
   for (const std::uint64_t title : in.unpinned()) popularity.unpinned.push_back(TitleId{title});
+  for (const stored::Popularity::Forecast& entry : in.forecasts()) {
+    popularity.forecasts[TitleId{entry.title()}] = {entry.rank(), entry.until()};
+  }
   return {std::move(popularity), store::Date(std::chrono::milliseconds(in.begun_ms()))};
 }
 
@@ -67,6 +78,8 @@ std::shared_ptr<const Popularity> StoredPopularity::read() {
     both.tracks.merge(stored.tracks);
     for (const TitleId title : stored.unpinned) both.pinned.erase(title);
     both.pinned.merge(stored.pinned);
+    stored.forecasts.merge(both.forecasts);
+    both.forecasts = std::move(stored.forecasts);
     // If this throws, the next call must not take the value for one that it has dealt with.
     write(both, *begun_, std::exchange(revision_, 0));
   }

@@ -27,7 +27,7 @@ void note_break(Film& film, Feed& feed, Time now) {
 
 bool Feeds::order(Film& film, Feed feed, Time now) {
   if (feed.use == Use::kFill && is_choked()) return false;
-  if (feed.use == Use::kFollow) {
+  if (feed.use == Use::kFollow || feed.in_passing) {
     if (!servers_.is_up(feed.server)) return false;
     ask(film, feed);
   } else {

@@ -221,12 +221,13 @@ struct Feed {
   std::vector<ServerId> untried;  // while it asks or moves, the best last
   bool in_flight = true;          // otherwise a move waits to be tried again
   bool met_full_server = false;
+  bool in_passing = false;  // a fill on a stream of viewers, none of whom may count on it
   std::optional<std::pair<ServerId, FeedId>> leaving;  // still sends until the move is granted
   Time broke_at = kNever;                              // since when no server has sent it
   BlockSet missed;                                     // in a break too long to mend by fetching
 
   bool is_sure() const { return state != State::kAsking; }
-  bool carries_play() const { return track == Track::kPlay && use <= Use::kFill; }
+  bool carries_play() const { return track == Track::kPlay && use <= Use::kFill && !in_passing; }
 };
 
 // Blocks that some server will send for another node's sake.
@@ -276,9 +277,11 @@ struct Film {
 
   std::array<bool, 2> resident{};  // by track
   std::array<BlockSet, 2> unfilled;
-  bool whole = false;     // it is kept in the buffer, both tracks
-  bool retained = false;  // whatever passes of its play track stays
-  BlockSet kept;          // for viewers who have yet to ask for it
+  bool fills_in_passing = false;  // its play track opens no stream for the flash
+  bool listens = false;           // the `informed` tell of all its streams, for that fill
+  bool whole = false;             // it is kept in the buffer, both tracks
+  bool retained = false;          // whatever passes of its play track stays
+  BlockSet kept;                  // for viewers who have yet to ask for it
   std::vector<Landing> landings;
 
   std::vector<ServerId> informed;  // the holders that know where its viewers are; the planner first

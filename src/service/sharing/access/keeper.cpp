@@ -1,5 +1,7 @@
 #include "service/sharing/access/keeper.h"
 
+#include <ranges>
+
 namespace kvod::sharing {
 namespace {
 
@@ -12,6 +14,10 @@ constexpr std::size_t kMostLandings = 64;
 constexpr Seconds kUsualPatch = 48;
 
 constexpr double kMostFillStreams = 32;
+// A stream is joined for a fill no sooner than it takes to look again, and no later than it takes
+// to subscribe.
+constexpr Seconds kJoinsFrom = 6;
+constexpr Seconds kJoinsUntil = 0.5;
 
 double count_at(const Landing& landing, Time now) {
   return landing.count * std::exp(-to_seconds(now - landing.at) / kLandingsFadeIn);
@@ -129,7 +135,12 @@ void Keeper::review(Film& film, Time now) {
 void Keeper::fill(Film& film, Time now) {
   std::array<BlockSet, 2> unordered;
   double running = 0;
+  const bool in_passing = film.fills_in_passing && !film.whole;
   feeds_.release_if(film, [&](const Feed& feed) {
+    if (feed.use < Use::kFill && feed.is_sure() && in_passing) {
+      film.unfilled[raw(Track::kPlay)].erase(feed.blocks - film.coming(feed.phase, now));
+      unordered[raw(Track::kPlay)].insert(feed.blocks - film.coming(feed.phase + kFillStream, now));
+    }
     if (feed.use != Use::kFill) return false;
     BlockSet& unfilled = film.unfilled[raw(feed.track)];
     if (feed.is_sure()) unfilled.erase(feed.blocks - film.coming(feed.phase, now));
@@ -150,6 +161,10 @@ void Keeper::fill(Film& film, Time now) {
   const BlockIndex existing = known_to_exist(film, now);
   for (const Track track : {Track::kPlay, Track::kScan}) {
     const BlockSet missing = film.unfilled[raw(track)] - unordered[raw(track)];
+    if (track == Track::kPlay && in_passing) {
+      take_in_passing(film, missing, most - running, now);
+      continue;
+    }
     for (BlockIndex from = 0; from < missing.hull().until && running + 1 <= most; from += each) {
       const BlockSet blocks = missing & BlockRange{from, from + each};
       if (blocks.empty() || blocks.hull().from >= existing) continue;
@@ -159,6 +174,31 @@ void Keeper::fill(Film& film, Time now) {
           now);
       ++running;
     }
+  }
+}
+
+// A stream whose viewers have left goes on for the fill, so no more than one part is taken at once.
+void Keeper::take_in_passing(Film& film, BlockSet missing, double most_streams, Time now) {
+  if (feeds_.is_unicast()) return;
+  for (const Offer& offer : std::views::reverse(film.offers)) {
+    if (most_streams < 1) return;
+    const BlockRange part{film.coming(offer.phase + kJoinsUntil, now).from,
+                          film.coming(offer.phase + kFillStream, now).from};
+    const BlockSet blocks = missing & offer.blocks & part;
+    if (blocks.empty() || film.coming(offer.phase + kJoinsFrom, now).contains(blocks.hull().from)) {
+      continue;
+    }
+    feeds_.order(film,
+                 {.use = Use::kFill,
+                  .priority = Priority::kNewcomer,
+                  .server = offer.server,
+                  .stream = offer.stream,
+                  .phase = offer.phase,
+                  .blocks = blocks,
+                  .in_passing = true},
+                 now);
+    missing.erase(blocks);
+    --most_streams;
   }
 }
 

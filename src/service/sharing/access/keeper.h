@@ -32,6 +32,7 @@ class Keeper {
   bool is_worth_retaining(const Film& film) const;
   BlockSet landing_places(Film& film, Time now) const;
   void fill(Film& film, Time now);
+  void take_in_passing(Film& film, BlockSet missing, double most_streams, Time now);
 
   const AccessLimits& limits_;
   const BufferPrice& price_;

@@ -210,6 +210,7 @@ void Servers::inform(Film& film, Seconds reach, Time now) {
     inform_afresh(film);
     film.informed = std::move(holders);
   }
+  listen(film, film.fills_in_passing, now);
   for (Viewer* viewer : film.viewers) {
     constexpr double kWorthTelling = 1.5;
     const auto& told = viewer->reported;
@@ -221,6 +222,7 @@ void Servers::inform(Film& film, Seconds reach, Time now) {
 
 void Servers::inform_afresh(Film& film) {
   for (Viewer* viewer : film.viewers) withdraw(*viewer);
+  listen(film, false, {});
   claim(film, {});
   film.informed.clear();
 }
@@ -237,16 +239,26 @@ void Servers::report(Viewer& viewer, Seconds reach, Time now) {
   for (const ServerId server : film.informed) send(film, server, *viewer.reported);
 }
 
+// To the holders a fill is a viewer who does not play, and who has every stream within reach.
+void Servers::listen(Film& film, bool listens, Time now) {
+  constexpr Seconds kYear = 365 * 86'400;
+  if (std::exchange(film.listens, listens) == listens) return;
+  if (!listens) return withdraw(film, ViewerId{});
+  const Position everywhere{
+      .title = film.id, .need = Phase::passing(-kYear, now), .reach = 2 * kYear};
+  for (const ServerId server : film.informed) send(film, server, everywhere);
+}
+
 void Servers::withdraw(Viewer& viewer) {
-  Film& film = *viewer.film;
   viewer.leads.reset();
-  if (!std::exchange(viewer.reported, std::nullopt)) return;
-  for (const ServerId server : film.informed) send(film, server, {film.id, viewer.id});
+  if (std::exchange(viewer.reported, std::nullopt)) withdraw(*viewer.film, viewer.id);
+}
+
+void Servers::withdraw(Film& film, ViewerId viewer) {
+  for (const ServerId server : film.informed) send(film, server, {film.id, viewer});
   // The servers then stop telling of the title's streams.
-  if (std::ranges::none_of(film.viewers,
-                           [](const Viewer* other) { return other->reported.has_value(); })) {
-    film.offers.clear();
-  }
+  const auto is_reported = [](const Viewer* other) { return other->reported.has_value(); };
+  if (!film.listens && std::ranges::none_of(film.viewers, is_reported)) film.offers.clear();
 }
 
 // The first of a title's holders that is up is its planner.

@@ -50,7 +50,7 @@ class Servers {
   // Whether an admitted viewer, at any node, waits for one of the film's holders.
   bool is_awaited(const Film& film, Time now) const;
 
-  // Sees that the film's holders know where its viewers are.
+  // Sees that the film's holders know where its viewers are, and whether it fills in passing.
   void inform(Film& film, Seconds reach, Time now);
   // The holders forget its viewers, and are told again at the next `inform`.
   void inform_afresh(Film& film);
@@ -73,6 +73,8 @@ class Servers {
   std::vector<ServerId> live_holders(TitleId title) const;
   std::optional<ServerId> find_lost_site(const FailureDomains& domains) const;
   bool is_believed(ServerId server, Time now) const;
+  void listen(Film& film, bool listens, Time now);
+  void withdraw(Film& film, ViewerId viewer);
   void send(const Film& film, ServerId server, Position position);
 
   AccessEffects& effects_;

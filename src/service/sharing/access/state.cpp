@@ -328,6 +328,7 @@ void AccessPolicy::State::set_resident(Time now, TitleId title, Track track, boo
   Film* film = find(title);
   if (film == nullptr || std::exchange(film->resident[raw(track)], resident) == resident) return;
   film->unfilled[raw(track)] = {};
+  if (track == Track::kPlay) film->fills_in_passing = false;
   // What has been granted since its last regrouping counts on the drive.
   if (track == Track::kPlay && !resident) film->holds.clear();
   for (Viewer* viewer : film->viewers) {
@@ -341,8 +342,10 @@ void AccessPolicy::State::set_resident(Time now, TitleId title, Track track, boo
   changed(*film, now);
 }
 
-void AccessPolicy::State::fill(Time now, const Title& title, Track track, const BlockSet& blocks) {
+void AccessPolicy::State::fill(Time now, const Title& title, Track track, const BlockSet& blocks,
+                               bool in_passing) {
   Film& film = film_of(title);
+  if (track == Track::kPlay) film.fills_in_passing = in_passing;
   film.unfilled[raw(track)] = blocks & film.all();
   changed(film, now);
 }
@@ -454,7 +457,7 @@ void AccessPolicy::State::regroup(Film& film, Time now) {
   // A request whose feed has been given up meanwhile must ask again.
   requests_.reconsider(film, now);
   const bool idle = film.viewers.empty() && film.feeds.empty() && film.holds.empty() &&
-                    film.unfilled[0].empty() && film.unfilled[1].empty();
+                    film.unfilled[0].empty() && film.unfilled[1].empty() && !film.listens;
   if (idle) {
     films_.erase(TitleId{film.id});
   } else {

@@ -25,7 +25,7 @@ class AccessPolicy::State {
   void fit_intake(Time now, Rate link);
   void set_hears_groups(Time now, bool hears);
   void set_resident(Time now, TitleId title, Track track, bool resident);
-  void fill(Time now, const Title& title, Track track, const BlockSet& blocks);
+  void fill(Time now, const Title& title, Track track, const BlockSet& blocks, bool in_passing);
 
   void server_up(Time now, ServerId server);
   void leave_server(Time now, ServerId server, Film& film);
