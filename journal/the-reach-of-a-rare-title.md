@@ -31,6 +31,10 @@ These three have the worth of 7,200 s. Their tenth also filled in passing, which
 The first is the better statistics, and was built first. But it moves the reach of every crowd by a hair, and so turns every simulated history: an open bug then showed on two of its 32 seeds instead of one. The second gains as much, and leaves crowds as they were.
 The third rested on a wrong guess, that a full buffer's price makes up for the error. It cannot, because the price is one number for all titles, and the error is only in the rare ones.
 
+The full nights were planned with the first formula. friday-flash then took 7,110 in its busiest minute for 7,225 (seed 7301), and friday-night 22,037 for 22,010 (seed 1).
+
+Fuller buffers leave less room for a failure. Of 40 fresh evenings of the swarm, from seed 7301000, all passed both before and after. That is too few to show a small change, and few of them have enough nodes or buffer for the reach to matter.
+
 ## What gained nothing
 
 Each of these was tried on the tail, from 1,374, and stayed within 3 streams of it: following from 1.5 times the worth and 3 times the reach; a leader's 0.9; patches from 0.7 of the reach; followers that leave at 0.4 or 2 times the rate; a discount of 5% or 25% for the present leaders; holding more for a pause; and overbooking by half.
