@@ -33,9 +33,10 @@ class Viewer:
         return bool(self.told("admitted"))
 
 
-def restart_one_at_a_time(cluster):
+def restart_one_at_a_time(cluster, passed_over=()):
+    """A sole gateway is passed over while it has a player, which would be cut off."""
     rolled = cluster.json("drain", "--all", "--restart", "--timeout-s", 60)
-    assert rolled["passed_over"] == ["gateway:0"], "its player would have been cut off"
+    assert rolled["passed_over"] == list(passed_over)
 
 
 def test_both_keys_change_with_nobody_thrown_out(tmp_path):
@@ -58,14 +59,14 @@ def test_both_keys_change_with_nobody_thrown_out(tmp_path):
         cluster.kvod("keys", "--rotate")
         cluster.kvod("keys", "--rotate", "--billing")
         cluster.wait_until_healthy()
-        restart_one_at_a_time(cluster)
+        restart_one_at_a_time(cluster, ["gateway:0"])
         for each in old_token, token(cluster, 8):
             assert Viewer(cluster, 0, "--token", each).is_admitted()
 
         # A retired title takes no newcomer, as a full cluster does not.
         cluster.kvod("titles", "retire", "film")
         cluster.kvod("keys", "--drop-previous")
-        restart_one_at_a_time(cluster)
+        restart_one_at_a_time(cluster, ["gateway:0"])
 
         for viewer in viewers:
             moves, saves = len(viewer.told("moved")), len(viewer.told("bookmarked"))
