@@ -115,17 +115,24 @@ bool differ(const Listing& one, Listing other) {
   return one.SerializeAsString() != other.SerializeAsString();
 }
 
-// Every moment of the channel's guides has had an order. So if nothing records this one, the
+// Every moment of the channel's guides has had an order. So if some has none from now on, the
 // operator has stopped or purged that, and it stays off until the next.
 std::optional<Listing> blackout_in(const Channel& channel, std::span<const Order> unfinished,
                                    Ms now) {
   if (now < channel.guide_from_ms() || now >= channel.ordered_until_ms()) return std::nullopt;
   Ms next = channel.ordered_until_ms();
+  Ms recorded_again = next;
+  Ms padded_until = now;
   for (const Order& order : unfinished) {
     if (order.programme().withdrawn() || order.until_ms() <= now) continue;
-    if (order.from_ms() <= now) return std::nullopt;
+    if (order.programme().ends_ms() <= now) {
+      padded_until = std::max(padded_until, order.until_ms());
+      continue;
+    }
     next = std::min(next, order.programme().starts_ms());
+    recorded_again = std::min(recorded_again, order.from_ms());
   }
+  if (recorded_again <= padded_until) return std::nullopt;
   return span_of(now / kSecond * kSecond, next);
 }
 

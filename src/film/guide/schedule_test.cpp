@@ -162,6 +162,18 @@ TEST_F(Schedule, RecordsNoMoreOfWhatTheOperatorHasStoppedOnTheAir) {
   EXPECT_THAT(standing(), ElementsAre(HasSubstr("-1..20"), HasSubstr("119..131")));
 }
 
+TEST_F(Schedule, TakesNoPaddingForTheRestOfAStoppedProgramme) {
+  const std::vector guide{listing("News", 0, 10), listing("Match", 10, 90),
+                          listing("Quiz", 90, 99)};
+  load(guide);
+  wait_until(10);
+  orders.at(2).set_stopped(true);
+  orders.at(2).set_until_ms(now + 2000);
+  wait_until(11);
+  EXPECT_EQ(load(guide), 0);
+  EXPECT_EQ(load({}), 0);
+}
+
 TEST_F(Schedule, RecordsAShortHoleIfNothingIsThereToPadIt) {
   wait_until(30);
   load({listing("News", 0, 29), listing("Quiz", 32, 40)});

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/core/error.h"
+#include "service/store/format/film.pb.h"
 
 namespace kvod::store {
 namespace {
