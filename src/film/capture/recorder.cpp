@@ -18,8 +18,9 @@ using namespace std::chrono_literals;
 constexpr Duration kBetweenRounds = 500ms;
 constexpr Duration kBetweenTries = 5s;
 constexpr Duration kBetweenLooksAtTheDate = 50ms;
-constexpr Duration kTimeToRead = 500ms;      // the store, before the notebook stands in for it
-constexpr Duration kBetweenRecalls = 10min;  // each reads the whole catalog
+constexpr Duration kTimeToRead = 500ms;        // the store, before the notebook stands in for it
+constexpr Duration kBetweenRecalls = 10min;    // each reads the whole catalog
+constexpr std::chrono::hours kNotedAhead{12};  // of a channel's programmes
 
 Time steady_now() { return std::chrono::steady_clock::now(); }
 
@@ -120,9 +121,11 @@ void Recorder::keep_notes() {
   std::unique_lock lock(mutex_);
   if (!has_read_orders_) return;
   Notes notes;
-  for (const std::uint64_t id : near_) {
-    const Order& order = jobs_.at(id).order;
-    if (names(order, site_.recorder) && !order.has_finished_ms()) *notes.add_orders() = order;
+  const Date horizon = site_.date() + kNotedAhead;
+  for (const auto& [id, job] : jobs_) {
+    const Order& order = job.order;
+    if (order.has_finished_ms() || is_distant(order, horizon)) continue;
+    if (names(order, site_.recorder)) *notes.add_orders() = order;
   }
   for (const auto& [id, address] : servers_) {
     Notes::Server& server = *notes.add_servers();
@@ -211,8 +214,12 @@ std::set<std::uint64_t> Recorder::orders_to_look_at(const Round& round) const {
   for (const std::uint64_t id : near_) {
     const Job& job = jobs_.at(id);
     if (ids.contains(id)) continue;
-    if (Order tried = job.order; take_a_place(&job, round, tried)) ids.insert(id);
+    Order tried = job.order;
+    bool has_news = true;  // a failure too, which is then reported as that order's
+    failure_of([&] { has_news = take_a_place(&job, round, tried); });
+    if (has_news) ids.insert(id);
   }
+  for (const auto& [id, why] : unreadable_) ids.insert(id);
   return ids;
 }
 
