@@ -7,11 +7,12 @@ import os
 import signal
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 from . import profiler
 from .sampler import Sampler
-from .site import KVOD, Site, sleep_until
+from .site import KVOD, Site, fault_name, sleep_until
 from .waits import waits_in
 
 MACHINE = Path(__file__).resolve().parents[2] / "scripts" / "machine"
@@ -45,18 +46,19 @@ class Nodes:
         os.killpg(int(self.group_file.read_text()), number)
 
     def inflict(self, kind: str) -> None:
-        if kind == "cut":
-            subprocess.run(["nft", "--file", "-"], input=CUT, text=True, check=True)
-        else:
-            self.signal(signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
+        """A killed machine is silent too, as one that has lost its power closes no connection."""
+        if kind == "pause":
+            return self.signal(signal.SIGSTOP)
+        subprocess.run(["nft", "--file", "-"], input=CUT, text=True, check=True)
+        if kind == "kill":
+            self.signal(signal.SIGKILL)
 
     def heal(self, kind: str) -> None:
-        if kind == "cut":
-            subprocess.run(["nft", "delete table ip kvod_cut"], check=True)
-        elif kind == "kill":
+        if kind == "pause":
+            return self.signal(signal.SIGCONT)
+        subprocess.run(["nft", "delete table ip kvod_cut"], check=True)
+        if kind == "kill":
             self.start()
-        else:
-            self.signal(signal.SIGCONT)
 
 
 def play(site: Site, address: str, start: int, archive: Path) -> int:
@@ -100,8 +102,11 @@ def find_targets(site: Site) -> list[str]:
         if which.isdigit():
             return target
         figure = "leads" if which == "leader" else "streams_sent"
-        return str(max((node for node in nodes if node["node"].startswith(role)),
-                       key=lambda node: float(node.get(figure, 0)))["node"])
+        sums = Counter[str]()
+        for node in nodes:
+            if node["node"].startswith(role):
+                sums[fault_name(node["node"])] += node.get(figure, 0)
+        return sums.most_common(1)[0][0]
 
     return [resolve(fault["target"]) for fault in site.scenario.get("fault", [])]
 
@@ -111,15 +116,17 @@ def make_faults(site: Site, address: str, start: int, targets: list[str]) -> Non
     faults = site.scenario.get("fault", [])
     if len(targets) != len(faults) or not KINDS.issuperset(fault["kind"] for fault in faults):
         raise SystemExit(f"name a node for each of {len(faults)} faults: kills, pauses or cuts")
-    nodes = Nodes(site, address)
+    nodes, names = Nodes(site, address), site.names_at(address)
     for fault, target in sorted(zip(faults, targets), key=lambda pair: float(pair[0]["at_s"])):
-        if target not in site.names_at(address):
+        if target not in map(fault_name, names):
             continue
         for event, act, after_s in ("fault", nodes.inflict, 0), ("healed", nodes.heal, 1):
             sleep_until(start + fault["at_s"] + after_s * fault["for_s"])
             began = time.time()
             act(fault["kind"])
             t = (began if event == "fault" else time.time()) - start
+            if target not in names:
+                continue  # The machine with group 0's member notes a fault of the store.
             with (site.run / "faults.jsonl").open("a") as file:
                 line = dict(t=t, viewer=None, event=event, kind=fault["kind"], target=target)
                 print(json.dumps(line), file=file)

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 KVOD = os.environ.get("KVOD", "kvod")
+STORE_MEMBERS = 3
 
 
 class Site:
@@ -26,6 +27,12 @@ class Site:
         if not names:
             raise SystemExit(f"{address} is in neither nodes.txt nor boxes.txt of {self.folder}")
         return names
+
+
+def fault_name(name: str) -> str:
+    """What a scenario's faults call a node. "store:1" is the second member of every group."""
+    role, number = name.split(":")
+    return f"store:{int(number) % STORE_MEMBERS}" if role == "store" else name
 
 
 def sleep_until(unix_s: float) -> None:
