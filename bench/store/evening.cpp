@@ -94,12 +94,15 @@ class Bench {
     if (phase == "compact") return measure(phase, evening_.phase, [&] { compact(); });
     if (phase == "split") return measure(phase, 1, [&] { rebalance(config()); });
     const std::size_t machine = machines_.with_most_leaders();
+    std::jthread thief;
     measure(phase, evening_.phase / 2, [&] {
+      if (phase == "slow") thief = machines_.steal_from(machine);
       if (phase == "kill") machines_.kill(machine);
       if (phase == "pause") machines_.pause(machine);
       if (phase == "cut") machines_.cut(machine);
     });
     measure("  return", evening_.phase / 2, [&] {
+      thief = {};
       if (phase == "pause") machines_.wake(machine);
       Machines::heal();
       machines_.start_all();
@@ -181,7 +184,7 @@ CLI::Option& add_options(CLI::App& app, Evening& evening) {
   app.add_option("--phases", evening.phases,
                  "Faults hit one machine, split deals out group 0, and x5 is five times the load")
       ->check(CLI::IsMember(
-          {"rest", "compact", "kill", "pause", "cut", "split", "x2", "x3", "x4", "x5"}))
+          {"rest", "compact", "kill", "pause", "cut", "slow", "split", "x2", "x3", "x4", "x5"}))
       ->needs(ramp);
   app.add_option("--phase", evening.phase, "The seconds of each")->needs(ramp);
   app.add_flag("--seconds", evening.shows_seconds, "Also give each second's p99")->needs(ramp);

@@ -3,6 +3,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "base/os/spawn.h"
 
 namespace kvod::store {
@@ -95,6 +97,19 @@ void Machines::cut(std::size_t machine) const {
                           "ct mark {0} ct original ip daddr != {1} drop; "
                           "ct mark != {0} ct original ip daddr {1} drop; }}; }}",
                           kFirstGid + machine, store_.config().members[machine].host())});
+}
+
+std::jthread Machines::steal_from(std::size_t machine) {
+  std::vector<pid_t> processes;
+  for (const std::size_t member : members_of(machine)) processes.push_back(store_.etcd_pid(member));
+  return std::jthread([processes](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      for (const auto& [signal, lasts] : {std::pair(SIGSTOP, 30ms), std::pair(SIGCONT, 10ms)}) {
+        for (const pid_t process : processes) ::kill(process, signal);
+        std::this_thread::sleep_for(lasts);
+      }
+    }
+  });
 }
 
 void Machines::heal() { run({"nft", "flush chain ip machines cut"}); }

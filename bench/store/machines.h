@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <thread>
 #include <vector>
 
 #include "real_store.h"
@@ -25,6 +26,8 @@ class Machines {
   void wake(std::size_t machine);
   void cut(std::size_t machine) const;
   static void heal();
+  // While the thread lives, the machine's etcds run only by short turns, as under a crowded host.
+  std::jthread steal_from(std::size_t machine);
 
   std::size_t with_most_leaders() const;
   std::uint64_t count_terms() const;     // of all groups; each election begins one

@@ -53,6 +53,8 @@ class OneBadMember : public testing::Test {
     };
     Client pinned = Client::of_member(store_.config(), member, kPatience);
     const Json id = id_of(pinned);
+    // Or else a slow answer would turn it to one that it has never tried.
+    for (std::size_t tried = 0; tried < store_.config().members.size(); ++tried) client.move_on();
     await([&] {
       client.move_on();
       return id_of(client) == id;

@@ -111,7 +111,10 @@ void Client::Deadline::answered_in(Duration taken) {
 void Client::Deadline::lengthen() { length_ = std::min(2 * length_, kLongestDeadline); }
 
 Client::Client(const StoreConfig& config, Duration patience, std::stop_token stop)
-    : config_(config), patience_(patience), stop_(std::move(stop)) {
+    : config_(config),
+      ranking_(config.members.size()),
+      patience_(patience),
+      stop_(std::move(stop)) {
   ensure(!config.members.empty(), "a store has members");
   for (std::size_t i = 0; i < config.members.size(); ++i) members_.emplace_back(config, i, stop_);
   current_ = std::random_device()() % members_.size();  // spreads the work of decoding JSON
@@ -128,8 +131,21 @@ Client Client::of_member(const StoreConfig& config, std::size_t member, Duration
 
 void Client::move_on() {
   if (pinned_) return;
-  current_ = (current_ + 1) % members_.size();
-  witness_ = (current_ + 1) % members_.size();  // the one that has just failed is asked last
+  const Time now = Clock::now();
+  ranking_.failed(current_, now);
+  current_ = ranking_.best_but(current_, now);
+}
+
+void Client::choose_member() {
+  if (pinned_) return;
+  const Time now = Clock::now();
+  current_ = ranking_.keep_or_replace(current_, ranking_.best_but(current_, now), now);
+}
+
+void Client::choose_witness() {
+  const Time now = Clock::now();
+  const std::size_t best = ranking_.best_but(current_, now);
+  witness_ = witness_ == current_ ? best : ranking_.keep_or_replace(witness_, best, now);
 }
 
 void Client::check_soundness() {
@@ -142,12 +158,15 @@ void Client::check_soundness() {
 
 template <typename Ask>
 auto Client::call_until(Time give_up, std::size_t bytes, const Ask& ask) {
+  choose_member();
   for (std::size_t tries = 1;; ++tries) {
     const Time sent = Clock::now();
     const Duration allowed = deadline_.for_bytes(bytes);
     try {
       auto answer = ask(members_[current_], allowed);
-      deadline_.answered_in(Clock::now() - sent);
+      const Time now = Clock::now();
+      deadline_.answered_in(now - sent);
+      ranking_.answered(current_, now, now - sent);
       silences_ = 0;
       check_soundness();
       return answer;
@@ -227,6 +246,7 @@ Client::Word Client::seek_second_word(const Claims& claims, std::size_t bytes) {
   const Duration allowed = std::max(witness_deadline_.for_bytes(bytes), deadline_.for_bytes(bytes));
   bool denied = false;
   bool too_slow = false;
+  choose_witness();
   for (std::size_t turn = 0; turn < members_.size(); ++turn) {
     const std::size_t other = (witness_ + turn) % members_.size();
     if (other == current_) continue;
@@ -237,8 +257,10 @@ Client::Word Client::seek_second_word(const Claims& claims, std::size_t bytes) {
       witness_deadline_.answered_in(Clock::now() - sent);
     } catch (const Unanswered&) {
       too_slow |= Clock::now() - sent >= allowed;
+      ranking_.failed(other, Clock::now());
       continue;
     }
+    const Time answered = Clock::now();
     const Data data = members_[other].data(agrees ? kUsualVerdictAge : kVerdictAgeInDoubt);
     if (data == Data::kDamaged) {
       // With one bad disk known, the other is believed, or a third member's absence would stop all.
@@ -251,6 +273,7 @@ Client::Word Client::seek_second_word(const Claims& claims, std::size_t bytes) {
     }
     if (agrees && (!denied || data == Data::kSound)) {
       witness_ = other;
+      if (data == Data::kSound) ranking_.answered(other, answered, answered - sent);
       return Word::kConfirmed;
     }
     denied = true;

@@ -5,6 +5,7 @@
 
 #include "base/core/level.h"
 #include "service/store/etcd/member_link.h"
+#include "service/store/etcd/member_ranking.h"
 #include "service/store/etcd/watch_cursor.h"
 #include "service/store/slices/deed.h"
 
@@ -33,7 +34,7 @@ class Client {
   void hold(std::optional<Deed> deed) { deed_ = std::move(deed); }
   const std::optional<Deed>& deed() const { return deed_; }
 
-  // Turns to the next member, as when this one has given a damaged value.
+  // Turns to another member, as when this one has given a damaged value.
   void move_on();
 
   // One member's word, so not for keys and values.
@@ -86,9 +87,12 @@ class Client {
   Word seek_second_word(const Claims& claims, std::size_t bytes);
   bool bears_out(std::size_t member, const Claims& claims, Duration allowed);
   void check_soundness();
+  void choose_member();
+  void choose_witness();
 
   StoreConfig config_;
   std::vector<MemberLink> members_;
+  MemberRanking ranking_;
   std::size_t current_;
   std::size_t witness_;  // the last to confirm an answer
   bool pinned_ = false;
