@@ -192,6 +192,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [What the store and a container run out of](what-the-store-and-a-container-run-out-of.md)
 - [Six rows that no change of kvod can cure](limits-of-the-store-clocks-and-ingest.md)
 - [A slow member of the store was taken for a stopped one](slow-members-of-the-store.md)
+- [Which member of the store a client asks](choosing-a-member.md)
 - [A place for each screen, with its evidence](a-place-for-each-screen.md)
 - [A model of a household's sittings](a-model-of-sittings.md)
 - [A watch is as far as its last change](a-watch-is-as-far-as-its-last-change.md)
@@ -226,6 +227,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [Seventy thousand boxes on one machine](seventy-thousand-on-one-machine.md)
 - [What broke on the way to a thousand machines](going-up-in-steps.md)
 - [Two questions for separate machines](a-million-homes-on-separate-machines.md)
+- [A million homes, on pairs and with the store in groups](a-million-homes-on-pairs-and-groups.md), and [by machine](a-million-homes-by-machine.md)
 - [Where the time goes](where-the-time-goes.md), and [by machine](where-the-time-goes-by-machine.md)
 - [Friday on real processes again](friday-on-real-processes.md)
 
