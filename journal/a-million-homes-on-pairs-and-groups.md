@@ -97,3 +97,8 @@ See [choosing a member](choosing-a-member.md).
 We had feared that a store machine's loss would cost film. It raised the access nodes' processor time by 5% for 3 s. The stalls [on one machine](friday-with-groups-and-the-governor.md#when-a-machine-of-the-store-dies) came from dozens of nodes shaking hands on the same few cores.
 There TLS took 0.7 cores at rest, 2.0 every tenth second, as all nodes asked the guards anew, and 1.5 for 2 s after the kill. Three quarters of that was P-384, which that machine's OpenSSL is set to prefer.
 Which curves to use is the operator's choice, so the cure is fewer handshakes.
+
+## The next question: is the pair all that fails?
+
+No cure has made the main thread much cheaper yet, so pairs would only miss again. With the same 56 nodes in hubs of eight, a node keeps a seventh of a peer's load free.
+Do the store, the storm and the faults then hold with all 252,000 watching? Only `cluster.hub_size` changes. This cannot turn the first answer.
