@@ -203,3 +203,21 @@ def test_every_group_holds_the_level_and_a_restore_regains_it(tmp_path):
         assert levels_of_viewings(cluster, "store:3", "store:6") == [2] * 3
         del places[4]
         assert {viewer: stored_place(cluster, viewer) for viewer in places} == places
+
+
+def test_the_restore_of_one_group_raises_no_level(tmp_path):
+    with Releases(tmp_path / "upgraded", program=NEW) as upgraded:
+        upgraded.add_film(TITLE, 10)
+        upgraded.await_level(1)
+        upgraded.kvod("upgrade", "finish", "--backup", tmp_path / "before")
+        upgraded.kvod("backup", tmp_path / "after")
+    with Releases(tmp_path / "state") as cluster:
+        cluster.add_film(TITLE, 10)
+        add_groups(cluster)
+        cluster.kvod("store", "rebalance")
+        cluster.switch_off("store:6")
+        shutil.rmtree(folder_of(cluster, "store:6"))
+        cluster.switch_on("store:6")
+        wait_until(lambda: "from before that upgrade" in cluster.kvod(
+            "restore", tmp_path / "after", expect=1).stderr)
+        cluster.await_level(1)

@@ -326,7 +326,8 @@ struct Filling {
 // the restore, which can be run again.
 class Destination {
  public:
-  Destination(const StoreConfig& config, Router& store, const std::string& digest) {
+  Destination(const StoreConfig& config, Router& store, const std::string& digest,
+              const LevelMarks& levels) {
     std::map<std::uint32_t, Client> clients;
     clients.try_emplace(0, config, kPatience);
     store.in_every_slice([&](Client& routed, const Slices& slices) {
@@ -349,6 +350,14 @@ class Destination {
       next = clients.erase(next);
     }
     if (clients.empty()) throw Error("{}", kNotEmpty);
+    // Only `kvod upgrade finish` asks whether every node is ready for a raise.
+    if (!kept.empty() && !levels.empty() &&
+        levels.back().level > read_store_levels(config).highest().level) {
+      throw Error(
+          "the backup is of level {}, above that of the groups that still have their data: restore "
+          "one from before that upgrade",
+          raw(levels.back().level));
+    }
     for (auto& [group, client] : clients) groups.try_emplace(group, std::move(client), digest);
   }
 
@@ -401,7 +410,7 @@ Restored restore_once(const StoreConfig& config, const fs::path& file,
       file, [&](const std::string& key, const auto&) { was_split |= key == keys::kGroups; });
   if (was_split) await_other_groups(config);
   Router store(config, kPatience);
-  Destination destination(config, store, digest);
+  Destination destination(config, store, digest, tally.levels());
   admit_levels_of_backup(config, tally.levels());
 
   Entries catalog;
