@@ -81,6 +81,7 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 - [A street goes dark](a-street-goes-dark.md)
 - [What a node that is short of time gives up](short-of-time.md)
 - [One governor for servers and access nodes](one-governor.md)
+- [Storms at full size](storms-at-full-size.md)
 
 ## Loss and the wire
 

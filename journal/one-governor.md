@@ -76,4 +76,3 @@ The floor took a small pair's controls from 25 s at the median to 4.8 s, with 84
 - `SmallFiniteCpus.ExpectedToFail*` fails on about one seed in twenty, mostly for a viewer or two.
 - `FiniteCpus.NearlyFullServersGet*` passes on its seed by chance, as before: about two seeds in three fail. A change to when a server counts as spent turned it, and a second turned it back.
 - Flights were never seen to harm others at a size that can be simulated, so the budget is shown to bind, and not to cure the run of 190,000.
-- Links still tell servers whether the others are late, which nothing now reads.

@@ -213,11 +213,21 @@ TEST_F(LateCluster, ANodeThatKeepsItsTimersButReadsLateIsPatientWithItsLinks) {
   EXPECT_EQ(nodes[1].status().events["link_down"], servers.size());
 }
 
-TEST_F(LateCluster, ARefusedBoxAsksNothingUntilItsTimeToRetry) {
+TEST_F(LateCluster, ANewcomerToABusyNodePlaysFromAnIdlePeer) {
   seat(0, 40);
   strain(1, 2s);
+  const Home& newcomer = watch(options());
+  strain(1, 1s);
+  EXPECT_EQ(newcomer.refusal, std::nullopt);
+  EXPECT_FALSE(newcomer.frames.empty());
+  EXPECT_EQ(nodes[0].status().sessions, 40);
+}
+
+TEST_F(LateCluster, ARefusedBoxAsksNothingUntilItsTimeToRetry) {
+  for (const std::size_t home : {0, 1, 2}) seat(home, 40);
+  strain(3, 2s);
   Home& newcomer = watch(options());
-  strain(1, 200ms);
+  strain(3, 200ms);
   ASSERT_EQ(std::exchange(newcomer.refusal, {}), Refusal::kNoRoom);
   EXPECT_GT(newcomer.box.retry_at(), now + 3s);
   EXPECT_LT(newcomer.box.retry_at(), now + 5s);
@@ -226,7 +236,7 @@ TEST_F(LateCluster, ARefusedBoxAsksNothingUntilItsTimeToRetry) {
   newcomer.rewrite = [&sent](Bytes&) { ++sent; };
   newcomer.box.open(now, "film", 0);
   EXPECT_EQ(std::exchange(newcomer.refusal, {}), Refusal::kNoRoom);
-  strain(1, 5s);
+  strain(3, 5s);
   EXPECT_EQ(sent, 0);
 
   for (auto& server : servers) server.stopped = true;

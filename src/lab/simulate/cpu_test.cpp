@@ -213,6 +213,17 @@ TEST_P(OneSlowNode, AmongIdlePeersIsLeftWithNoGap) {
 
 INSTANTIATE_TEST_SUITE_P(AtSpeed, OneSlowNode, testing::Values(0.05, 0.1, 0.2, 0.3));
 
+// The slow node has time for a third of its own boxes, and its peers for all the rest.
+TEST_F(FiniteCpus, ASlowNodesNewcomersAreServedByItsPeers) {
+  faults_ = "{ at_s = 0, target = 'access:0', kind = 'slow-cpu', speed = 0.1 }";
+  Report report = run({"duration_s=70", "cluster.access_nodes=4", "cluster.cpu_speed=0.12",
+                       "cluster.box_buffer_s=4", "audience.0.arrive_s=[0,40]"});
+  EXPECT_TRUE(report.verdict.passed()) << report.verdict.to_string();
+  EXPECT_GT(report.counters["access.newcomers_sent_on"], 0) << "its processor was no limit";
+  EXPECT_EQ(after_.back().refusals, 0);
+  expect_all_to_play_from(42);
+}
+
 TEST_F(FiniteCpus, ReplayByteForByte) {
   strike_all("kind = 'slow-cpu', speed = 0.1");
   run({"duration_s=28"});

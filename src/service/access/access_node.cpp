@@ -314,9 +314,12 @@ class AccessNode::State final : sharing::AccessEffects, transport::Sender::Liste
     // Late servers have the film in their queues, just as a late node has.
     gauges_.review(now, lag, std::max(links_.lateness(), links_.lateness_of_most_peers()));
     const Duration behind = std::max(links_.lateness(), upstream_.backlog(now));
+    const auto spare = policy_.spare_time(gauges_.contended_capacity());
     governor_.compare(
-        now, {.fully_booked = !policy_.has_time_for_newcomers(gauges_.contended_capacity()),
+        now, {.fully_booked = !spare.for_newcomers,
+              .full_by_itself = !spare.for_homecomings,
               .peers_have_time = policy_.peers_have_time(now),
+              .peers_take_newcomers = policy_.peers_take_newcomers(now),
               .late_alone = behind >= transport::Link::kTimeout && !links_.most_peers_are_late(),
               .servers_swamped = policy_.servers_are_swamped(now)});
     supply_.set_late(now, governor_.is_short_of_time());

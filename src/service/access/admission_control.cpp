@@ -36,7 +36,8 @@ bool predates_protection(const auth::Claim& claim, const std::optional<auth::Gra
 
 AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller& caller,
                                                     const wire::Want& want, const Title& title,
-                                                    const Session* live, Door door) {
+                                                    const Session* live, Door door,
+                                                    bool has_open_peers) {
   const auto found = past_.find(caller.claim.screen_id());
   const Past past = found == past_.end() ? Past{} : found->second;
   if (past.id == want.session() && now < past.ignored_until) {
@@ -53,12 +54,13 @@ AdmissionControl::Decision AdmissionControl::decide(Time now, const auth::Caller
     ++counters_["sessions_throttled"];
     return Refusal{wire::NO_ROOM, "this screen has begun too many sessions; wait a minute"};
   }
-  return judge(now, caller, want, title, live, door == Door::kBusy);
+  return judge(now, caller, want, title, live, door == Door::kBusy, has_open_peers);
 }
 
 AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller& caller,
                                                    const wire::Want& want, const Title& title,
-                                                   const Session* live, bool busy) {
+                                                   const Session* live, bool busy,
+                                                   bool has_open_peers) {
   const std::optional<GrantEvidence> shown = gather_evidence(now, caller.claim, want, title, live);
   if (!shown) return Ignore{};
   using enum AdmissionEvidence::Time;
@@ -83,6 +85,11 @@ AdmissionControl::Decision AdmissionControl::judge(Time now, const auth::Caller&
     ++counters_[want.homecoming() ? "homecomings" : "adoptions"];
   }
   if (verdict.proof == Proof::kMemory) ++counters_["takeovers"];
+  if (verdict.reason == Reason::kBusy && verdict.proof == Proof::kNone && has_open_peers &&
+      !want.sent_round()) {
+    ++counters_["newcomers_sent_on"];
+    return SendElsewhere{};
+  }
   if (verdict.reason != Reason::kLetIn) {
     return refuse(now, caller, want, title.id, evidence, verdict);
   }

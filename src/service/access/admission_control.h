@@ -80,8 +80,9 @@ class AdmissionControl {
         counters_(counters) {}
 
   // For a Want that no session here answers to. `live` is the screen's other session, if any.
+  // With `has_open_peers`, a newcomer that the door would refuse is sent to those.
   Decision decide(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
-                  const Session* live, Door door);
+                  const Session* live, Door door, bool has_open_peers);
   // Tells the title's servers that the session is admitted, or the store if none of them is up.
   void register_session(Time now, const Session& session);
   // The box may have rebooted, so the servers and the store are first asked for its grant. Unless
@@ -100,6 +101,7 @@ class AdmissionControl {
   void tidy(Time now);
   FlightBudget& flights() { return flights_; }
   WaitingRoom& waiting_room() { return waiting_room_; }
+  const WaitingRoom& waiting_room() const { return waiting_room_; }
 
  private:
   // A screen's last session here, remembered for a while.
@@ -140,7 +142,7 @@ class AdmissionControl {
   };
 
   Decision judge(Time now, const auth::Caller& caller, const wire::Want& want, const Title& title,
-                 const Session* live, bool busy);
+                 const Session* live, bool busy, bool has_open_peers);
   AdmissionEvidence::Memory memory_of(Time now, ScreenId screen, const Title& title,
                                       const Session* live) const;
   Decision refuse(Time now, const auth::Caller& caller, const wire::Want& want, TitleId title,

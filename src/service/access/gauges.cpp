@@ -4,6 +4,12 @@ namespace kvod::access {
 namespace {
 
 constexpr Duration kHoldUp = std::chrono::milliseconds(10);
+// A feed begins and ends by the clock, so no sum can follow them. They are counted no more often
+// than keeps that under a three-hundredth of the time: at each beat, if there are under a thousand.
+constexpr Duration kRestForEachFeed = std::chrono::microseconds(50);
+// A guest's time is booked at its home too, so nodes that are all nearly full would admit fewer if
+// they passed newcomers round.
+constexpr double kOpenToPeersBelow = 2.0 / 3;
 
 Rate lasting_of(const sharing::AccessFigures& figures) {
   return figures.reserved_streams - figures.starting_streams;
@@ -100,6 +106,8 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
   limits.impairment = std::max(Rate{}, config_.streams - limits.streams);
   limits.processors = processors_.capacity();
   limits.starts = governor_.limit().starts;
+  limits.door_shut = !sessions_.admits_newcomers(now) ||
+                     !policy_.spare_time(kOpenToPeersBelow * contended_capacity()).for_newcomers;
   limits.intake = intake_.for_feeds(now);
   limits.short_of_time = governor_.is_short_of_time();
   limits.held_up = governor_.delays_film(now);
@@ -110,14 +118,20 @@ void Gauges::review(Time now, Duration lag, Duration lateness) {
 ByteCount Gauges::review_intake(Time now, const transport::IntakeMeter::Use& use,
                                 bool most_lose_film, IntakeShares& shares,
                                 transport::Links& links) {
+  if (now >= count_feeds_at_) {
+    flowing_ = policy_.intake(now);
+    count_feeds_at_ = now + kRestForEachFeed * static_cast<int>(policy_.figures(now).feeds);
+  }
   const ByteCount padding =
       intake_.advance(now, use,
                       {.shared = most_lose_film && !governor_.excuses_servers(),
                        .queue = links.shared_queue(now),
-                       .feeds = policy_.intake(now),
+                       .feeds = flowing_,
                        .date = boxes_.date(now).time_since_epoch()});
   policy_.fit_intake(now, intake_.choked_to(now));
-  const Rate feeds = policy_.intake(now);
+  // A choked link may just have lost feeds, and the meter must see that at once.
+  if (intake_.choked_to(now) != Rate::unlimited()) flowing_ = policy_.intake(now);
+  const Rate feeds = flowing_;
   shares.set_link(feeds, intake_.spare_beside(feeds, now));
   for_repair_ = intake_.for_repair(feeds, now);
   if (intake_.was_overrun(now)) shares.ration(now);

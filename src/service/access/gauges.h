@@ -55,6 +55,8 @@ class Gauges {
   EchoPanel panel_;
   sharing::AccessLimits limits_;  // that policy was last given
   Rate for_repair_ = Rate::unlimited();
+  Rate flowing_;  // of the feeds, when they were last counted
+  Time count_feeds_at_;
   Seconds waited_for_time_ = 0;  // by controls, when the strain was last noted
 };
 

@@ -86,6 +86,10 @@ void Sessions::want(Time now, const auth::Caller& caller, const wire::Want& want
   }
 }
 
+bool Sessions::admits_newcomers(Time now) const {
+  return governor_.admits_newcomers() && !admission_.waiting_room().holds_back(now);
+}
+
 void Sessions::obey(Time now, const capacity::Governor& governor) {
   governor_ = governor;
   if (!governor.admits_newcomers()) admission_.waiting_room().note_shortage(now, size());

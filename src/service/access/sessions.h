@@ -55,6 +55,7 @@ class Sessions {
   void advance(Time now);
   Time deadline() const { return agenda_.next(); }
 
+  bool admits_newcomers(Time now) const;
   // At each beat.
   void obey(Time now, const capacity::Governor& governor);
 

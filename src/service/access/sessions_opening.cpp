@@ -59,7 +59,7 @@ void Sessions::begin(Time now, const auth::Caller& caller, const wire::Want& wan
     return turn_away(caller, want.session(), displaced());
   }
   const AdmissionControl::Decision decision =
-      admission_.decide(now, caller, want, title, live, door);
+      admission_.decide(now, caller, want, title, live, door, governor_.has_open_peers());
   if (std::holds_alternative<AdmissionControl::SendElsewhere>(decision)) {
     turn_away(caller, want.session(), std::nullopt);
   } else if (const auto* refusal = std::get_if<Refusal>(&decision)) {

@@ -165,6 +165,11 @@ bool Governor::is_late() const { return delay_ > kLate; }
 
 bool Governor::is_held_up() const { return crowd_ && signs_.held_up >= kNoticed; }
 
+// A slow node's newcomers have been sent to its peers, and would fill it if they all came home.
+bool Governor::admits_homecomings() const {
+  return state_ < State::kOverloaded && !(neighbors_.full_by_itself && has_open_peers());
+}
+
 bool Governor::admits_newcomers() const {
   return admits_homecomings() && !neighbors_.fully_booked && !cores_full_;
 }

@@ -55,8 +55,10 @@ class Governor {
 
   // How the node stands beside the rest of the cluster.
   struct Neighbors {
-    bool fully_booked = false;  // the time that is left is kept for controls and for a failure
+    bool fully_booked = false;    // the time that is left is kept for controls and for a failure
+    bool full_by_itself = false;  // those whom it has now take all but the time for controls
     bool peers_have_time = true;
+    bool peers_take_newcomers = false;
     bool late_alone = false;       // by as much as a link's timeout, while its servers are punctual
     bool servers_swamped = false;  // they cannot start all the streams that pictures wait for
   };
@@ -83,8 +85,10 @@ class Governor {
   // is alive.
   bool is_short_of_time() const { return state_ >= State::kCatchingUp; }
   bool is_busy() const { return state_ >= State::kBusy; }
-  bool admits_homecomings() const { return state_ < State::kOverloaded; }
+  bool admits_homecomings() const;
   bool admits_newcomers() const;
+  // Those whom it has no time for would find some at a peer.
+  bool has_open_peers() const { return neighbors_.peers_take_newcomers; }
   // Film that a box lacks is likely on its way, so the box keeps its ride if it asks again.
   bool delays_film(Time now) const;
   // Film that seems lost on its way here is likely in a queue, so no server is blamed for it.

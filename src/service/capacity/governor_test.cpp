@@ -65,6 +65,15 @@ TEST_P(Governed, StartsAreHeldOnlyByLatenessAndNeverBelowAFloor) {
   EXPECT_EQ(governor.limit().starts, Rate::unlimited());
 }
 
+TEST_P(Governed, AFullNodeTakesItsBoxesBackOnlyIfItsPeersAreFullToo) {
+  governor.compare(now, {.fully_booked = true, .peers_take_newcomers = true});
+  EXPECT_TRUE(governor.admits_homecomings());
+  governor.compare(now, {.full_by_itself = true, .peers_take_newcomers = true});
+  EXPECT_FALSE(governor.admits_homecomings());
+  governor.compare(now, {.full_by_itself = true});
+  EXPECT_TRUE(governor.admits_homecomings());
+}
+
 TEST_P(Governed, ShedsMostOfItsStreamsInSecondsAndTakesThemBackEverMoreSlowly) {
   run(8s, {.lag = 60ms, .film = kMissing});
   EXPECT_EQ(governor.state(), kShedding);

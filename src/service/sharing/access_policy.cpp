@@ -221,11 +221,16 @@ bool AccessPolicy::peers_have_time(Time now) const {
   return state_->plant_.hub().peers_have_time(now);
 }
 
-bool AccessPolicy::has_time_for_newcomers(Rate contended) const {
+bool AccessPolicy::peers_take_newcomers(Time now) const {
+  return state_->plant_.hub().peers_take_newcomers(now);
+}
+
+AccessPolicy::SpareTime AccessPolicy::spare_time(Rate contended) const {
   const Plant& plant = state_->plant_;
   Occupancy own = plant.occupancy();
   own.processors = contended;
-  return plant.hub().slack(own, Priority::kNewcomer).time.least() > Rate{};
+  return {.for_newcomers = plant.hub().slack(own, Priority::kNewcomer).time.least() > Rate{},
+          .for_homecomings = time_beside_present(own) > Rate{}};
 }
 
 void AccessPolicy::prefetch(ViewerId id) const {

@@ -27,6 +27,7 @@ struct AccessLimits {
   Rate starts = Rate::unlimited();  // that controls and newcomers may lease, while it is late
   Rate intake = Rate::unlimited();  // that its feeds may take, if its link is narrower in than out
   bool short_of_time = false;       // so better sharing can wait, and peers should send it nobody
+  bool door_shut = false;           // to its peers' newcomers, for want of time
   bool held_up = false;             // for so long that this may be why a picture has stopped
   FailureDomains domains;
 
@@ -202,10 +203,15 @@ class AccessPolicy {
   bool hears(AccessId peer, Time now) const;
   // Whether at least half of the peers that it hears have processor time to spare.
   bool peers_have_time(Time now) const;
+  bool peers_take_newcomers(Time now) const;  // likewise
+  struct SpareTime {
+    bool for_newcomers = false;    // beside the hub's time for a failure
+    bool for_homecomings = false;  // which are counted in that already
+  };
   // Boxes lack film for want of the servers' starts, which a peer would have to wait for too.
   bool servers_are_swamped(Time now) const;
   // Whether the hub's processors could do one more viewer's work here, and still lose any node.
-  bool has_time_for_newcomers(Rate contended) const;
+  SpareTime spare_time(Rate contended) const;
   std::vector<ViewerId> viewers_of(TitleId title) const;
   void for_each_viewer(const std::function<void(TitleId, Mode)>& visit) const;  // in any order
   // The blocks of a fill that have not yet fallen due.

@@ -114,6 +114,7 @@ struct Occupancy {
   FlashPage on_flash;
   Rate repair;  // what a lone node's lines would take more if they became lossy; not told
   bool short_of_time = false;
+  bool door_shut = false;                        // to its peers' newcomers, for want of time
   Rate processors = capacity::kAmpleProcessors;  // the work that they can do
   Rate sessions;     // the work of its own viewers, beside their streams
   Rate guests_work;  // streams included; not told

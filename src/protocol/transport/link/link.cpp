@@ -99,7 +99,6 @@ void Link::hear(Time now, Time arrived, const Frame& frame) {
   heard_at_ = arrived;
   peer_rest_ = std::chrono::milliseconds(frame.rest_ms());
   peer_lateness_ = lateness_of(frame);
-  peer_finds_others_late_ = frame.others_late();
   peers_intake_ = {frame.intake_full(), frame.intake_narrow()};
   rouse(now + rest());
 }
@@ -194,7 +193,6 @@ Frame Link::bare_frame(Time now) {
   frame.set_received(segments_received_);
   frame.set_rest_ms(std::chrono::floor<std::chrono::milliseconds>(own_rest_).count());
   frame.set_resting(now < rest_until_);
-  frame.set_others_late(others_late_);
   frame.set_intake_full(intake_.is_full);
   frame.set_intake_narrow(intake_.is_narrow);
   frame.set_late_ms(std::chrono::ceil<std::chrono::milliseconds>(own_lateness_).count());

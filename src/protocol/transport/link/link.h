@@ -78,8 +78,6 @@ class Link {
 
   void set_lateness(Duration own) { own_lateness_ = own; }
   Duration peer_lateness() const { return peer_lateness_; }
-  void set_others_late(bool late) { others_late_ = late; }
-  bool peer_finds_others_late() const { return peer_finds_others_late_; }
   // How much longer than the quickest of late the peer's last answer was on its way here.
   Duration queue_from_peer() const { return queue_from_peer_; }
   void set_intake(Intake own) { intake_ = own; }
@@ -143,8 +141,6 @@ class Link {
 
   Duration own_lateness_{};
   Duration peer_lateness_{};
-  bool others_late_ = false;
-  bool peer_finds_others_late_ = false;
   bool others_are_prompt_ = false;
   Intake intake_;
   Intake peers_intake_;

@@ -72,21 +72,12 @@ Duration Links::lateness_of_most_peers() const {
   return *middle;
 }
 
-bool Links::most_peers_find_others_late() const {
-  const auto agree = std::ranges::count_if(std::views::values(peers_), [](const Peer& peer) {
-    return peer.link.up() && peer.link.peer_finds_others_late();
-  });
-  return 2 * static_cast<std::size_t>(agree) > count_up_;
-}
-
 // A peer that is silent while half of all answer promptly is dead, or too slow to be of use.
 void Links::compare_peers(Time now) {
   const auto prompt = std::ranges::count_if(
       std::views::values(peers_), [now](const Peer& peer) { return peer.link.is_prompt(now); });
   const bool half = prompt > 0 && 2 * static_cast<std::size_t>(prompt) >= count_up_;
-  const bool most_are_late = most_peers_are_late();
   for (auto& [id, peer] : peers_) {
-    peer.link.set_others_late(most_are_late);
     const Duration before = peer.link.patience();
     peer.link.set_others_are_prompt(half);
     if (peer.link.patience() < before) agenda_.put_no_later(peer, peer.link.deadline());

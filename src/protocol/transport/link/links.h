@@ -74,8 +74,6 @@ class Links {
   bool most_peers_are_late() const { return lateness_of_most_peers() > Duration::zero(); }
   // More than half of the peers that are up have been held up for at least so long.
   Duration lateness_of_most_peers() const;
-  // Servers do not hear each other, so this is how one learns that it is not late alone.
-  bool most_peers_find_others_late() const;
   // So a delay on the way there says nothing of this end's link. If several say so at once, what
   // they have in common is more likely their servers.
   std::vector<PeerId> peers_with_full_intakes() const;

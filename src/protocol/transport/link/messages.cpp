@@ -68,6 +68,7 @@ void put_occupancy(wire::link::Occupancy& out, const sharing::Occupancy& in) {
   out.set_absent(on_wire(in.absent));
   out.set_hub_had(on_wire(in.hub_had));
   out.set_short_of_time(in.short_of_time);
+  out.set_door_shut(in.door_shut);
   out.set_processors(on_wire(in.processors));
   out.set_sessions(on_wire(in.sessions));
   out.set_on_servers(on_wire(in.on_servers));
@@ -101,6 +102,7 @@ std::optional<sharing::Occupancy> occupancy_of(const wire::link::Occupancy& in) 
                          .absent = from_streams(in.absent()),
                          .hub_had = from_streams(in.hub_had())};
   out.short_of_time = in.short_of_time();
+  out.door_shut = in.door_shut();
   out.processors = from_streams(in.processors());
   out.sessions = from_streams(in.sessions());
   out.on_servers = from_streams(in.on_servers());

@@ -30,10 +30,17 @@ constexpr Duration kArrears = 400ms;
 constexpr Duration kArrearsPoll = 100ms;
 // A block falls due a lead before it is shown, and its box stalls for 1.8 s at most.
 constexpr Seconds kStaleAfter = sharing::kLead + 1.8;
-// An advance walks all the riders, and in a storm some change in every tick. So a stream rests a
-// tick for so many of them, which keeps its walks to about a hundredth of the time.
+// An advance may walk all the riders, and in a storm some change in every tick. So a stream rests a
+// tick for so many of them.
 constexpr std::ptrdiff_t kRidersForATick = 200;
 constexpr Duration kLongestRest = 40ms;
+
+// It stops at the second, where a view that takes two would look on for a third.
+template <typename Rides, typename Test>
+bool are_several(const Rides& rides, const Test& test) {
+  int found = 0;
+  return std::ranges::any_of(rides, [&](const auto& ride) { return test(ride) && ++found == 2; });
+}
 
 }  // namespace
 
@@ -62,17 +69,30 @@ Stream::Ride& Stream::ride_of(sharing::RiderId rider) const {
   return *seat->second;
 }
 
+template <typename Visit>
+void Stream::visit_unsettled(const Visit& visit) const {
+  if (!knows_the_unsettled()) {
+    std::ranges::for_each(rides(), visit);
+    return;
+  }
+  for (const sharing::RiderId rider : unsettled_) {
+    if (const auto seat = rides_.find(rider); seat != rides_.end()) visit(*seat->second);
+  }
+}
+
 bool Stream::ride(Time now, Rider& rider, const BlockSet& blocks) {
   release_due(now);
   const auto [seat, is_new] = rides_.try_emplace(rider.id);
   if (is_new) seat->second = std::make_unique<Ride>(rider, around_.depot, course_);
   Ride& ride = *seat->second;
   if (is_new) {
+    note_first_ride();
     ride.boarded_at = now;
     rider.rides.push_back(&ride.backlog);
     around_.depot.lanes.post(rider.lane, order::OpenRide{ride.backlog.id(), rider.id, course_});
   }
   set_wanted(ride, blocks & BlockRange{0, closed_ ? head_ : timeline_.blocks()});
+  if (knows_the_unsettled()) unsettled_.push_back(rider.id);
 
   const BlockSet due = (ride.wanted & BlockRange{0, head_}) - ride.had;
   if (due.empty()) return is_new;
@@ -107,17 +127,27 @@ void Stream::remove(Time now, sharing::RiderId rider) {
     leased_until_ = now;
   }
   rides_.erase(rider);
+  note_first_ride();
+}
+
+void Stream::note_first_ride() {
+  first_seat_ = rides_.empty() ? nullptr : &*rides_.begin();
+  first_ride_ = rides_.empty() ? nullptr : rides_.begin()->second.get();
 }
 
 void Stream::close(Time now) {
   release_due(now);
   closed_ = true;
+  settled_for_ = {};
   for (Ride& ride : rides()) set_wanted(ride, {});
 }
 
 void Stream::prefetch() const {
   kvod::prefetch(&timeline_, sizeof timeline_);
-  if (!rides_.empty()) kvod::prefetch(rides_.begin()->second.get(), sizeof(Ride));
+  if (first_ride_ != nullptr) {
+    kvod::prefetch(first_seat_, sizeof(decltype(rides_)::value_type));
+    kvod::prefetch(first_ride_, sizeof(Ride));
+  }
   around_.depot.source.prefetch(course_.name_of(head_));
 }
 
@@ -131,17 +161,17 @@ Stream::Outcome Stream::advance(Time now) {
   if (is_in_arrears(now)) outcome.again = std::min(outcome.again, now + kArrearsPoll);
   look_ahead(now);
 
-  bool reaches_end = false;
+  const bool reaches_end = std::ranges::any_of(
+      rides(), [this](const Ride& ride) { return ride.wanted.hull().until == timeline_.blocks(); });
   bool draining = group_ != nullptr;
-  for (const Ride& ride : rides()) {
-    reaches_end |= ride.wanted.hull().until == timeline_.blocks();
-    if (!ride.wanted.empty()) continue;
+  visit_unsettled([&](const Ride& ride) {
+    if (!ride.wanted.empty()) return;
     if (ride.backlog.empty() && ride.joined_in == 0) {
       outcome.finished.push_back(ride.rider.id);
     } else {
       draining = true;
     }
-  }
+  });
   const BlockIndex next = next_wanted();
   running_ = next != kLastBlock && course_.due_at(next - 1) <= now + kTick;
   if (next != kLastBlock) {
@@ -204,8 +234,7 @@ void Stream::release(Time now, BlockIndex block) {
     if (trusts) return ride.joined_in != 0 && ride.rider.receiver.hears_groups();
     return ride.hears_group(now) && (!late || awaits_group(ride));
   };
-  const bool shared =
-      std::ranges::distance(rides() | std::views::filter(hears) | std::views::take(2)) == 2;
+  const bool shared = are_several(rides(), hears);
   const auto claim = [&](const Ride& ride) {
     const Receiver& receiver = ride.rider.receiver;
     return std::tuple(hears(ride), receiver.has_seen(receiver.version()), &ride == payee_);
@@ -346,7 +375,8 @@ Time Stream::regroup(Time now) {
   Time again = kNever;
   const BlockRange soon = coming(now);
   const auto nears = [soon](const Ride& ride) { return ride.wanted.intersects(soon); };
-  const bool shared = std::ranges::count_if(rides(), nears) >= 2 && form_group();
+  const bool shared = are_several(rides(), nears) && form_group();
+  if (!shared || soon != settled_for_) settled_for_ = {};
   if (!group_) return again;
   // A group would slow down a box's first pictures, so it joins no sooner than it must. Its line
   // has room for only so many.
@@ -360,11 +390,18 @@ Time Stream::regroup(Time now) {
     return ride.rider.receiver.free_groups(now) > 0;
   };
   bool needed = shared;
-  for (Ride& ride : rides()) {
+  std::ranges::sort(unsettled_);
+  unsettled_.erase(std::ranges::unique(unsettled_).begin(), unsettled_.end());
+  std::vector<sharing::RiderId> unsettled;
+  visit_unsettled([&](Ride& ride) {
     const bool stays = awaits_group(ride);
+    const bool shares = shared && nears(ride) && (ride.joined_in != 0 || may_join(ride));
     needed |= stays;
-    seat(now, ride, stays || (shared && nears(ride) && (ride.joined_in != 0 || may_join(ride))));
-  }
+    seat(now, ride, stays || shares);
+    if (shared && !(shares && ride.backlog.empty())) unsettled.push_back(ride.rider.id);
+  });
+  unsettled_ = std::move(unsettled);
+  if (shared) settled_for_ = soon;
   if (!needed) dissolve_group();
   return again;
 }
@@ -468,7 +505,7 @@ void Stream::list_awaited(std::vector<BlockRange>& ranges) const {
   };
   if (running_) ranges.push_back({head_, head_ + 1});
   if (group_) list(group_->backlog);
-  for (const Ride& ride : rides()) list(ride.backlog);
+  visit_unsettled([&](const Ride& ride) { list(ride.backlog); });
 }
 
 }  // namespace kvod::transport

@@ -93,7 +93,12 @@ class Stream : public Timer {
   auto rides() const {
     return rides_ | std::views::transform([](const auto& seat) -> Ride& { return *seat.second; });
   }
+  bool knows_the_unsettled() const { return !settled_for_.empty() && settled_for_.from == head_; }
+  // Visits at least those that are unsettled.
+  template <typename Visit>
+  void visit_unsettled(const Visit& visit) const;
   Ride& ride_of(sharing::RiderId rider) const;
+  void note_first_ride();
   void set_wanted(Ride& ride, const BlockSet& blocks) const;
   BlockIndex next_wanted() const;
   Time notice_at(BlockIndex block) const;
@@ -128,6 +133,13 @@ class Stream : public Timer {
   bool closed_ = false;
   // A whole crowd may board or leave in one turn, which in an array would take quadratic time.
   absl::btree_map<sharing::RiderId, std::unique_ptr<Ride>> rides_;
+  // Nearly all streams have one rider. These let it be fetched without waiting for the tree.
+  const void* first_seat_ = nullptr;
+  const Ride* first_ride_ = nullptr;
+  // A ride is settled while it is in the group, wants one of these blocks and is owed none. Most of
+  // a crowd's are, so until the next block falls due only the others are looked at.
+  BlockRange settled_for_;
+  std::vector<sharing::RiderId> unsettled_;  // some may have left
   Time advanced_at_;
   Time again_{};  // as that advance said
   std::unique_ptr<Group> group_;

@@ -58,15 +58,23 @@ bool HubAccount::hears(AccessId peer, Time now) const {
 }
 
 // The few that have time would lose it at once, if all the others' boxes came.
-bool HubAccount::peers_have_time(Time now) const {
+bool HubAccount::most_peers(Time now, bool (*test)(const Occupancy&)) const {
   int heard = 0;
-  int with_time = 0;
+  int passed = 0;
   for (const auto& [id, peer] : page_.reports()) {
     if (!hears(id, now)) continue;
     ++heard;
-    if (!peer.short_of_time) ++with_time;
+    if (test(peer)) ++passed;
   }
-  return with_time > 0 && 2 * with_time >= heard;
+  return passed > 0 && 2 * passed >= heard;
+}
+
+bool HubAccount::peers_have_time(Time now) const {
+  return most_peers(now, [](const Occupancy& peer) { return !peer.short_of_time; });
+}
+
+bool HubAccount::peers_take_newcomers(Time now) const {
+  return most_peers(now, [](const Occupancy& peer) { return !peer.door_shut; });
 }
 
 Rate HubAccount::away_from(AccessId home, const Occupancy& own) const {

@@ -32,6 +32,7 @@ class HubAccount {
   void hear(const Occupancy& peer, Time now);
   bool hears(AccessId peer, Time now) const;  // even one that the limits do not list
   bool peers_have_time(Time now) const;
+  bool peers_take_newcomers(Time now) const;
   void tell_soon(Time now);
 
   // What a node's viewers take as guests of the others.
@@ -55,6 +56,7 @@ class HubAccount {
   Time deadline() const { return peers_.empty() ? kNever : tell_at_; }
 
  private:
+  bool most_peers(Time now, bool (*test)(const Occupancy&)) const;
   struct Peer {
     Time awaited_since = kNever;  // when it first could have been heard
     FlashList on_flash;

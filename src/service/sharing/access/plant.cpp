@@ -41,6 +41,7 @@ Occupancy Plant::occupancy() const {
                  .pool = budget_.pool_of(usable - fair_room()),
                  .absent = account_.absences().in_hub(),
                  .short_of_time = limits_.short_of_time,
+                 .door_shut = limits_.door_shut,
                  .processors = limits_.processors,
                  .guests_work = guests_};
   reservations().describe(node);

@@ -90,6 +90,11 @@ Rate fair_room(Rate capacity, double others) {
   return capacity * swell / (others + swell);
 }
 
+Rate time_beside_present(const Occupancy& node) {
+  return (1 - kTimeForControls - kTimeForStarts) * node.processors - node.sessions - node.streams -
+         node.guests_work;
+}
+
 Slack slack_of(const HubReports& hub, Priority priority) {
   ensure(priority != Priority::kFailover, "a failure's viewers are not held to the hub's account");
   const bool for_newcomer = priority == Priority::kNewcomer;

@@ -50,6 +50,9 @@ struct Slack {
 // away count at their homes for newcomers, and not at all for controls.
 Slack slack_of(const HubReports& hub, Priority priority);
 
+// What a node's processors have left beside its present viewers and the time for controls.
+Rate time_beside_present(const Occupancy& node);
+
 // The room that each of some equal nodes would have to keep if all were full, where a failure
 // leaves `others` of them for each that it takes.
 Rate fair_room(Rate capacity, double others);
