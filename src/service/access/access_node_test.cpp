@@ -297,7 +297,9 @@ TEST_F(Node, JunkAndFilmFromStrangersAreOnlyCounted) {
   Random random(1);
   for (int count = 0; count < 2000; ++count) {
     Bytes junk(random.below(200));
-    for (std::uint8_t& byte : junk) byte = random.below(random.chance(0.7) ? 5 : 256);
+    for (std::uint8_t& byte : junk) {
+      byte = random.below(random.chance(0.7) ? wire::kLinkVersion + 1 : 256);
+    }
     box.send(count % 2 == 0 ? kNodeAddress : servers[0].address, junk);
   }
   box.want.mutable_next()->set_frame(-5);
