@@ -19,7 +19,7 @@ A session's date is the one in its title's description, and the viewing's is its
 | Subtract all the time since the viewer asked | If the box itself was frozen while the answer waited, the session would seem older than the screen's last one, which would then displace it |
 | **Subtract the waits between its questions, as they were planned, less 2.5 s** | Chosen. A frozen box asks nothing, and the 2.5 s cover the last wait and a slow line. An ordinary opening does not change by a bit |
 
-Screens that begin within those 2.5 s count as beginning at once. It is on only for a gateway's boxes. The same line cures a set-top box in virtual time, but it lengthens the age in a `Want`, and the pinned simulations have not been run with that.
+Screens that begin within those 2.5 s count as beginning at once. It was at first on only for a gateway's boxes, since it lengthens the age in a `Want`, on which pinned simulations can turn.
 
 ## A key of `report.js`
 
@@ -37,7 +37,8 @@ The seek also causes a request for film, which is held up as long and has no dat
 [An earlier try](play-that-nobody-may-be-watching.md) took 3 s for a long outage, and would have frozen the household's place after every hiccup. We then [argued](what-a-gateway-cannot-know.md) that a viewer who stays and one who goes to another screen look the same.
 They do to the gateway, but not to the store, which hears of the other screen. It already had the rule for a late key: the place counts unless another screen has played since that date. A short break now gives the box such a date, so no message or stored value changed.
 
-A set-top box whose own film stops for under 10 s is left as it was. Its promises are checked against that bound.
+The same rule cures a set-top box in virtual time, when a gap ends that kept its picture still for over 2 s. Our first try took that date from `reached_at`, which says "now" as soon as the film is there, so it changed nothing.
+It is not in the product, but in `bench/play-after-a-gap.patch`. It adds 6 bytes to the saves that follow, and with it `lone-node-came-back-in-two-slow-waves` breaks `isolation` on seed 14. That is likely the open bug of a full lone node's return, but it was not traced.
 
 **Tests.** `Viewing.ThatTheClusterHoldsUp*`, `HlsViewing.ASeekThatWaited*`, `ShortSleep.*`, and `test_a_seek_that_frozen_gateways_hold_up_undoes_no_later_place` in Chromium.
 The first replaces a test on real processes, which was skipped if the machine took more than 7 s to start a box.

@@ -280,10 +280,7 @@ class Box::Impl {
                           possible_date(description.date_ms())};
     setup.opening = opening_;
     setup.opened_at = opened_at_;
-    // Only for a gateway's players so far: see journal/an-act-keeps-its-date.md.
-    if (opening_ == Opening::kChosen && options_.owner_proves_play) {
-      setup.held_up = inquiry_->held_up();
-    }
+    if (opening_ == Opening::kChosen) setup.held_up = inquiry_->held_up();
     if (saves_earlier()) setup.last_save_id = earlier_.back().last_id();
     if (reopening_.title != TitleId{}) {
       if (!setup.title.shares_edition_with(reopening_.title)) return;

@@ -442,14 +442,39 @@ TEST_F(Viewing, ThatTheClusterHoldsUpIsOlderThanAScreenThatBeganMeanwhile) {
   EXPECT_GT(record.date().time_since_epoch(), (asked + 9s).time_since_epoch());
 }
 
-TEST_F(Viewing, ExpectedToFailOfASetTopBoxThatTheClusterHoldsUpStopsNoLaterScreen) {
+TEST_F(Viewing, OfASetTopBoxThatTheClusterHoldsUpStopsNoLaterScreen) {
   nodes[0].stopped = true;
   switch_on(0, auth::Terms{0, 1}, 0, 8s);
   const Home& later = switch_on(1, auth::Terms{1, 1}, 0, 1s);
   nodes[0].start();
   nodes[0].stopped = false;
   run(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(plays(later)), "later");
+  EXPECT_TRUE(plays(later));
+}
+
+TEST_F(Viewing, ExpectedToFailAfterAShortOutageYieldsToAScreenThatHasPlayedSince) {
+  for (const bool plays_meanwhile : {true, false}) {
+    const auto use_another = [&] { switch_on(1, auth::Terms{1, 3}, 20'000, 3s).box.close(now); };
+    if (!plays_meanwhile) use_another();
+    run(1s);
+    Home& home = switch_on(0, auth::Terms{0, 3}, 100, 3s);
+    home.line_loss = [](Address, ByteView) { return true; };
+    const Time ends = now + 9s;
+    run(5s);
+    if (plays_meanwhile) use_another();
+    run(ends - now);
+    home.line_loss = {};
+    run(25s);
+    EXPECT_EQ(home.interruptions, 0);
+    Home& third = switch_on(2, auth::Terms{1, 3}, std::nullopt);
+    const bool has_yielded = third.frames.at(0).second >= 20'000;
+    if (plays_meanwhile) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_yielded), "has_yielded");
+    } else {
+      EXPECT_FALSE(has_yielded);
+    }
+    for (Home* each : {&home, &third}) each->box.close(now);
+  }
 }
 
 TEST_F(Viewing, OfAGatewayIsBilledForWhatItsPlayerTookThoughItsBoxesRanAhead) {
