@@ -96,9 +96,64 @@ See [choosing a member](choosing-a-member.md).
 
 We had feared that a store machine's loss would cost film. It raised the access nodes' processor time by 5% for 3 s. The stalls [on one machine](friday-with-groups-and-the-governor.md#when-a-machine-of-the-store-dies) came from dozens of nodes shaking hands on the same few cores.
 There TLS took 0.7 cores at rest, 2.0 every tenth second, as all nodes asked the guards anew, and 1.5 for 2 s after the kill. Three quarters of that was P-384, which that machine's OpenSSL is set to prefer.
-Which curves to use is the operator's choice, so the cure is fewer handshakes.
+Which curves to use is the operator's choice, so the cure is fewer handshakes. With connections to the guards kept, and the ranking of members, one run of the same 3,600 viewers took 0.3 cores at rest, 0.8 at most, and 0.5 for those 2 s. The member's return still took 1.2.
 
 ## The next question: is the pair all that fails?
 
 No cure has made the main thread much cheaper yet, so pairs would only miss again. With the same 56 nodes in hubs of eight, a node keeps a seventh of a peer's load free.
 Do the store, the storm and the faults then hold with all 252,000 watching? Only `cluster.hub_size` changes. This cannot turn the first answer.
+
+### Run 2: nearly
+
+It had fresh machines of the same sizes, and took 285 core-hours. The program had since gained kept connections to the guards, and [the ranking of members](choosing-a-member.md). So the two runs differ in hosts, hubs and program, and measure no cure alone.
+
+| | Aim | Run 2 |
+|---|---|---|
+| Viewers, mean from 480 s | 245,000 | 249,634 |
+| Refusals | | 48,948 |
+| Wrong frames; lost saves | 0; 0 | 0; 0 |
+| Starts: median, p99 | | 153 ms, 1.04 s |
+| Controls: median, p99, longest | p99 of 1 s | 69 ms, 507 ms, 11 s |
+| Saves: median, p99, longest | p99 of 1 s | 168 ms, **1.18 s**, 14 s |
+| Failover: median, p99, longest | | 572 ms, 937 ms, 1.13 s |
+| Stalls; frames in gaps | | 11,190; 218,617 |
+| Broken | | `isolation` 36,923, `refusal` 46 |
+
+| Phase | Limit | Viewers done | Access nodes done | Boxes' machines done | Why the last were last |
+|---|---|---|---|---|---|
+| Gathering: 252,000 seats filled | About 250; 420; 480 | 258; 429; 575 for 99% | | | Nodes that lost a quarter or more to their hosts refused their newcomers |
+| 10,000 viewers skip, in 30 s | 15.1; 27.2; 30.0 | 15.2; 27.2; 30.4 | 30.1; 30.2; 30.4 | 30.1; 30.2; 30.4 | Of the slowest 1%, 24% were on a node that was losing 56% |
+| The storm: 27,191 controls and starts in 10 s | 5.0; 9.0; 10.0 | 5.1; 9.1; 11.9 | 10.1; 10.3; 11.9 | 10.1; 10.4; 11.9 | 44% were on a node that was losing 44%. None waited for booked time |
+| An access node loses power: 5,990 move | 0.07 | 0.55; 0.82; 1.13 | 1.04; 1.13; 1.13 | 0.71; 1.04; 1.13 | All wait to be sure of the silence |
+| A server loses power: 575 controls and starts | 0.57; 0.93; 1.05 | 0.62; 1.00; 1.62 | 1.03; 1.18; 1.62 | 1.04; 1.20; 1.62 | Half were on a node that was losing 58% |
+| An access node is cut off: 4,561 move | 0.07 | 0.60; 0.84; 1.13 | 1.07; 1.13; 1.13 | 0.81; 1.07; 1.13 | 70% went to one peer |
+| A third of the store is cut off: 24,625 saves | 0.52; 0.92; 1.02 | 0.89; 1.18; 4.98 | 2.27; 3.96; 4.98 | 1.57; 1.72; 4.98 | 70% were on a starved machine of boxes |
+
+In steady play kvod took 40.9 cores on access nodes, 11.3 on servers, 16.5 in the store, 7.2 on relays and 46.2 for the boxes. Every role was at least 42% idle.
+
+**Nothing collapsed.** One node lost 63% of its time and fell to 196 viewers, and its peers took the others. The like had sunk a pair.
+
+| Where | Gaps |
+|---|---|
+| Two machines of boxes, which lost 40 to 76% of a second just before, and whose links dropped 100,000 and 121,000 packets | 29,925 |
+| Another node or box machine that lost 40% or more | 639 |
+| One that lost 25 to 40% | 619 |
+| **On no starved machine** | **13** |
+
+Eleven of those 13 came in the last 5 s, on a node that lost a tenth of its time. It adopted 517 boxes in a second, and its sockets overflowed. We did not trace whose boxes they were.
+So four cores for 4,000 boxes were not slack enough, against a host that takes two thirds.
+
+**Saves miss by a little, and not because of the boxes.** Without the three worst machines of boxes, 1.4% still took over 1 s. Of those, 34% came from 610 to 630 s and 35% in the last 10 s, each time while a machine of the store lost 40 to 52%.
+Another 16% came while a third of the store was cut off, or just after. Like theft at 510 and 650 s cost little, and the bad spells at 480, 610, 720 and 830 s lie about a compaction's period apart.
+So we take the cause to be a compaction on a member that is short of time, at the end with a second member still catching up. Members do not log compactions, so that is not shown.
+
+## What stands in the way
+
+| Measured | What would help |
+|---|---|
+| A survivor's main thread carries 9,500 viewers at most | A thread that is 1.5 times cheaper, or hubs of more than two |
+| Controls wait for booked time in a full pair | Let them borrow the time that is kept for a failure |
+| A pair of starved nodes does not recover | Shed sessions, and not only streams |
+| Saves wait when a starved member compacts, as we think | Log each compaction first. Then more groups, or shorter steps |
+
+The loss of a site with 24,000 reboots has not been run.

@@ -3,6 +3,8 @@
 On separate machines friday-thin takes 4.6 times the least processor time that its packets need. A typical control takes 1.8 times its limit, a start 3 times and a save 7 times.
 Most of the machines mostly wait. **The tails are made by the slowest one or two of 16 access nodes, whose work nobody else takes over.** Under more load an access node's main thread gives first, and the store close behind it.
 
+The table was made again [for a million homes](a-million-homes-on-pairs-and-groups.md#where-the-time-went-in-run-1).
+
 ## The questions
 
 On one machine, friday-thin's 59 nodes and 70,000 boxes share 32 cores, one kernel and its locks. A wait there may be any neighbor's doing, and a harder load only fills the machine.
