@@ -32,6 +32,7 @@ The first is the better statistics, and was built first. But it moves the reach 
 The third rested on a wrong guess, that a full buffer's price makes up for the error. It cannot, because the price is one number for all titles, and the error is only in the rare ones.
 
 The full nights were planned with the first formula. friday-flash then took 7,110 in its busiest minute for 7,225 (seed 7301), and friday-night 22,037 for 22,010 (seed 1).
+With the formula that landed, friday-flash planned 7,156 on seed 7302, and million-homes 40,202. In three sites, on seed 7301, million-homes planned 39,944. None refused anybody. friday-night was not planned again.
 
 Fuller buffers leave less room for a failure. Of 40 fresh evenings of the swarm, from seed 7301000, all passed both before and after. That is too few to show a small change, and few of them have enough nodes or buffer for the reach to matter.
 
