@@ -73,7 +73,10 @@ class Schedule : public testing::Test {
     now = kNoon + minute * kMinute;
     for (auto& [id, order] : orders) {
       if (capture::is_called_off(order) || order.from_ms() > now) continue;
-      order.mutable_format();
+      order.mutable_format()->set_frames_per_block(12);
+      order.mutable_format()->set_rate_num(25);
+      order.mutable_format()->set_rate_den(1);
+      order.mutable_format()->set_live_since_ms(order.from_ms());
       catalog.names.insert(order.name());
       catalog.film_ids.insert(order.film_id());
       if (order.until_ms() <= now) order.set_finished_ms(now);

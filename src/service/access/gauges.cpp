@@ -127,7 +127,7 @@ ByteCount Gauges::review_intake(Time now, const transport::IntakeMeter::Use& use
                       {.shared = most_lose_film && !governor_.excuses_servers(),
                        .queue = links.shared_queue(now),
                        .feeds = flowing_,
-                       .date = boxes_.date(now).time_since_epoch()});
+                       .date = boxes_.date(now).time_since_epoch() % std::chrono::days(1)});
   policy_.fit_intake(now, intake_.choked_to(now));
   // A choked link may just have lost feeds, and the meter must see that at once.
   if (intake_.choked_to(now) != Rate::unlimited()) flowing_ = policy_.intake(now);

@@ -29,7 +29,7 @@ class IntakeMeter {
     bool shared = false;  // the losses are not those of one server among others
     Duration queue{};     // how long what every server sends waits on its way
     Rate feeds;
-    Duration date{};  // since 1970
+    Duration date{};  // since midnight, so that it fits however wrong the clock
   };
 
   explicit IntakeMeter(Rate budget) : budget_(budget) {}
