@@ -222,6 +222,8 @@ Pages use four commits as yardsticks: `89f1479`, the first on which a small Frid
 ## Scale
 
 - [Friday, with the store's groups and the governor](friday-with-groups-and-the-governor.md)
+- [Friday with the level, the API and channels in the program](friday-with-the-level.md)
+- [The ramp, with kept connections and the cluster's level](the-ramp-with-the-level.md)
 - [The first Friday](first-friday.md)
 - [Planning in turns](planning-in-turns.md)
 - [Ten Fridays](ten-fridays.md)
